@@ -16,5 +16,6 @@ def compute_total_range(generators, rows):
 
 
 def compute_reactive_maximum(generators, row, p_mw):
+    assert generators.capability_curve is None, "capability_curve would narrow the polygon of curve_points"
     points = generators.curve_points[row]
     return np.minimum(generators.q_max_mvar[row], np.interp(p_mw, points[:, 0], points[:, 2]))

@@ -12,6 +12,7 @@ from tests.formats.powsybl.test_powsybl import RAW_TRANSMISSION, write_grid
 from tests.support.cgmes_files import CgmesModel
 
 TITLES = ["Version,3", "Version,3,,,", "Version,3,draft", "January 9, 2027, 08:00"]
+TITLES += ["Voltage limits,2027", "Feeders as of January 9, 2027,,"]
 
 
 def check_rows_above_header(header, columns, data_rows):

@@ -1,5 +1,6 @@
 """The setpoint script reproduces a result when the engine runs it after the model's own files."""
 
+import json
 from dataclasses import replace
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.opendss.replay import replay_setpoints
 from tdopf.formats.opendss.spellings import add_spellings, restore_spellings
+from tdopf.results.pipeline import VerificationError
 from tests.support.original_models import SolvedModel, solve_original
 
 AUTOTRANS = """\
@@ -94,5 +96,8 @@ def test_load_on_a_jump_replays_in_the_engine(tmp_path):
         "Edit Line.main r1=0.01 x1=8 r0=0.01 x0=8 c1=0 c0=0\nEdit Vsource.source pu=0.97 mvasc3=1e5 mvasc1=1e5\n"
         "Edit Load.a kw=5000 kvar=-1200 model=4 cvrwatts=0.8 cvrvars=3 vmaxpu=1.031"
     )
+    with pytest.raises(VerificationError, match=r"failed: feeder f, load\.a: load_jump"):  # No power flow at 1 pu.
+        SolvedModel(tmp_path, commands, "element,voltage_min_pu,voltage_max_pu\nbus.2,1,1")
     solved = SolvedModel(tmp_path, commands, "element,voltage_min_pu,voltage_max_pu\nbus.2,1,1.004")
+    assert json.loads(solved.files["summary.json"])["solve_path"][-1].startswith("loads_confined:converged")
     assert solved.compute_export_error() < 1e-6

@@ -165,6 +165,11 @@ def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path, limi
     assert compute_total_range(generators, [2, 3])[1] == pytest.approx(expected_mw)
 
 
+def test_derated_machine_keeps_its_maximum_under_the_permanent_limit_of_its_unit(tmp_path):
+    generators = apply_forecast(create_limited_unit(150), tmp_path, "element,scale\ngen.G4,0.3\n").generators
+    assert [compute_total_range(generators, [row])[1] for row in (2, 3)] == pytest.approx([150, 30])
+
+
 @pytest.mark.parametrize(
     ("limit_mw", "rows", "expected_mw"),
     [
@@ -248,10 +253,10 @@ def test_asynchronous_machines_divide_the_permanent_limit_of_their_unit(tmp_path
             "AsynchronousMachine", identifier, ["B"], {"RotatingMachine.GeneratingUnit": "#WIND"}, state
         )
     model.add_limit("WIND", 96, "ActivePowerLimit")
-    with pytest.raises(InputError, match=r"'WIND'.* 100 .* 96 "):
+    with pytest.raises(InputError, match=r"'WIND': its machines .* need 100 MW .* permanent limit allows 96 MW"):
         apply_forecast(model, tmp_path, "element,scale\ngen.M1,1.25\ngen.M2,1.25\n")
     model.add_limit("WIND", 70, "ActivePowerLimit")
-    with pytest.raises(InputError, match=r"'WIND'.* 80 .* 70 "):
+    with pytest.raises(InputError, match=r"'WIND': its machines .* need 80 MW .* permanent limit allows 70 MW"):
         model.convert()
 
 
