@@ -6,8 +6,8 @@
 
 **Cause.** `loads_confined` kept the devices' positions.
 
-**Fix.** A feeder that has tried all three sides tries them again, and now repeats its search for positions under the loads' bounds.
+**Fix.** A feeder that has tried all sides tries them again, and now repeats its search for positions under the loads' bounds.
 
-**Cost.** A case that fails takes six attempts instead of three.
+**Cost.** A case that fails takes twice the attempts.
 
 **Test.** `test_capacitor_closes_if_no_power_flow_exists_while_it_is_open` in `tests/solver/test_load_jumps.py`.

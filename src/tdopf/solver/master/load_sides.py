@@ -5,6 +5,8 @@ confined to one side by a voltage bound, and the run continues.
 """
 
 import math
+from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 
@@ -76,3 +78,26 @@ def _run_attempt(
     if has_new_excess.any() and not (needs_retry.any() or exceeded_counts.any()):  # The cause is on another bus.
         needs_retry = is_confined
     return compute_total_cost(iterate), needs_retry
+
+
+def find_feeders_near_band(iterate: CoupledIterate) -> BoolArray:
+    """Return whether each feeder of the failed ``iterate`` is failing and has a port for ``LoadSide.BAND``."""
+    replies, bus_index = iterate.replies, iterate.attachment.bus_index
+    is_failing = find_failing_feeders(replies, bus_index, iterate.master.voltage, iterate.options)
+    return is_failing & (replies[:, Reply.BAND_PORT_COUNT] > 0)
+
+
+def solve_with_loads_in_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> None:
+    """Move a started iterate to an optimum with no load on a jump, or raise ``ConvergenceError``.
+
+    Where a jump allows two power flows, a run can stall in the one outside the band although the other is feasible.
+    """
+    options = replace(options, iteration_limit=options.search_iteration_limit, restoration_limit=0)
+    with suppress(ConvergenceError):
+        follow_central_path(iterate, options, observe, InfeasibilityMonitor(options))
+    sides = np.where(find_feeders_near_band(iterate), LoadSide.BAND, LoadSide.INNER)
+    while True:
+        iterate.recenter(max(iterate.barrier, options.rounding_barrier), Action.CONFINE, sides)
+        follow_central_path(iterate, options, observe, InfeasibilityMonitor(options))
+        if not has_loads_on_jumps(iterate):
+            return

@@ -9,6 +9,7 @@ from tdopf.solver.feeder.kernels.loads import (
     BELOW_VLOW,
     CUT_OFF,
     EDGES,
+    IN_BAND,
     PRESENT,
     SIDE,
     compute_discontinuity,
@@ -34,10 +35,11 @@ def find_discontinuous_shapes(shapes: FloatArray) -> BoolArray:
 
 
 @compile_in_place
-def list_ports_on_jumps(arrays: PackedArrays, candidates: IndexArray, rows: IndexArray) -> int:
+def list_ports_on_jumps(arrays: PackedArrays, candidates: IndexArray, band_distance_pu: float, rows: IndexArray) -> int:
     """Write (port, region below the edge) for each candidate that is on a jump or lacks its own side's power.
 
-    Return the row count.
+    Include a port that is less than ``band_distance_pu`` outside the band, if its jump can give it a second power flow
+    inside. Return the row count.
     """
     network, problem, iterate, _, _ = unpack_arrays(arrays)
     shapes, row_count = problem.load_shapes, 0
@@ -49,9 +51,12 @@ def list_ports_on_jumps(arrays: PackedArrays, candidates: IndexArray, rows: Inde
             edge = get_edge(shapes, load["shape"], below)
             is_unreachable = edge <= (get_edge(shapes, load["shape"], BELOW_VLOW) if below else 0.0)
             is_misplaced = side < below + 1 if u > edge else side > below
-            if is_unreachable or not (is_misplaced or abs(u - edge) < _ON_EDGE_PU):
+            is_on_edge = is_misplaced or abs(u - edge) < _ON_EDGE_PU
+            is_near_band = 0 < (edge - u if below < IN_BAND else u - edge) < band_distance_pu
+            if is_unreachable or not (is_on_edge or is_near_band):
                 continue
-            if compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)[0] != 0:
+            jump = compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)[0]
+            if jump != 0 and (is_on_edge or jump.real < jump.imag):
                 rows[row_count, 0], rows[row_count, 1], row_count = index, below, row_count + 1
                 break
     return row_count

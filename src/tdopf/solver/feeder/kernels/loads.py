@@ -11,7 +11,7 @@ count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
   edge, WIDTH grows and then becomes zero. If its curvature vanished at once, neighbouring ports would leave and rejoin
   their edges in a cycle.
 - SIDE_STEP is the last change of SIDE at a jump, before clipping; zero if there was none since the last recentring.
-  Each reversal halves it, so SIDE bisects until the port rests within the release check's distance of the edge.
+  Each reversal halves it, so SIDE bisects until the port rests within ``_JUMP_WIDTH_PU`` of the edge.
 """
 
 from functools import lru_cache
@@ -50,7 +50,7 @@ EDGES, CUT_OFF = 4, 3
 _ROW_COUNT, _ROW_LENGTH = 5, 8
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
-_JUMP_WIDTH_PU = 9e-5  # The release check admits any power between the two sides within 1e-4.
+_JUMP_WIDTH_PU = 9e-5  # Within this distance of a jump, a run admits any power between the two sides.
 _FIRST_SIDE_STEP, _SMALLEST_SIDE_STEP, _SIDE_STEP_GROWTH = 4.0, 1e-3, 1.3
 _PREFETCH_DISTANCE = 12
 

@@ -1,0 +1,18 @@
+# A load stayed below `vminpu`, and feasible cases were lost
+
+**Found by** an independent test of the solver's fixes, in 1 of 200 random grids.
+
+**Symptom.** From a load scale of 1.46 to 1.53, cases ended with `load_jump`, `did not converge` or `infeasible`. Most were published with a tighter voltage limit.
+09ab128 has the last two outcomes too.
+
+**Cause.** A lagging load of model 4 had a power flow on each side of `vminpu`. Runs and the diagnosis stalled in the lower one, which violates the voltage
+limit. No derivative shows that the load falls across the edge.
+
+**Fix.** `LoadSide.BAND` confines every such port within 0.003 pu of its band to the band. It is a further choice of `loads_confined`. The last stage
+of a failed solve, `loads_in_band`, applies it to the failing feeders. All scales from 1.44 to 1.53, in steps of 0.01, are now published.
+
+**Cost.** That stage took 14 to 20 iterations where it succeeded, and 16 to 88 where it did not. It follows all other stages, so these cases took up to 360 iterations.
+
+**Limits.** The search remains local: it moves all nearby loads of a feeder together, and none that is farther from its band.
+
+**Test.** `tests/solver/test_load_below_its_edge.py`.
