@@ -7,6 +7,7 @@
 **Cause.** A member changes its identity only while the others serve, and nothing checked that on a stopped cluster.
 
 **Fix.** `apply` refuses that change there. `cluster up` applies the same edit, and waits until the member has joined.
+A second independent test showed that it did not: a recovery started the member with its former peer URL. `cluster up` now restarts such a member.
 
 **Cost.** None.
 

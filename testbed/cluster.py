@@ -18,6 +18,7 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid, stop_supervisor
 from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context, start_local_cluster
 from tdopf.cluster.supervisor.operations import start_node, stop_node
 from tdopf.cluster.supervisor.status import get_process_states, wait_until_ready
+from tdopf.filesystem.volatile_record import VolatileRecord
 from testbed.stored_blobs import StoredCopy
 
 INFRASTRUCTURE_ROLES = (Role.ETCD, Role.STORAGE)
@@ -173,6 +174,8 @@ class RunningCluster:
     def destroy(self):
         """Stop, and delete the nodes' data (etcd preallocates 128 MB a member). The logs remain."""
         self.stop()
+        for path in self.directory.nodes_directory.glob("*/marks-v1"):
+            shutil.rmtree(VolatileRecord(path).directory, ignore_errors=True)
         shutil.rmtree(self.directory.nodes_directory, ignore_errors=True)
 
     def restart(self, **options):

@@ -1,5 +1,6 @@
 """A gateway's helper processes, its cache of imports, and the memory of its downloads."""
 
+import errno
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -61,3 +62,29 @@ def test_upload_repeats_the_import_warnings_of_its_unchanged_feeders(client, tmp
     second = client.add_grid(directory)
     assert any(warning.startswith("feeder radial: ") for warning in first.warnings)
     assert (second.imported_feeder_count, second.warnings) == (0, first.warnings)
+
+
+def test_import_whose_process_is_paused_completes_on_another_gateway(cluster, tmp_path):
+    def find_import_process():
+        children = psutil.Process(cluster.get_pid("gateway-0")).children()
+        return next((child for child in children if import_process.__name__ in child.cmdline()), None)
+
+    with Client(cluster.urls, cluster.tokens.admin) as client, ThreadPoolExecutor(1) as executor:
+        upload = executor.submit(client.add_grid, write_grid(tmp_path, "paused"))
+        (process := wait_until(find_import_process)).suspend()
+        try:
+            assert upload.result(timeout=120).grid.name == "paused"
+        finally:
+            if process.is_running():
+                process.kill()
+
+
+def test_failed_disk_gives_a_status_on_which_clients_fail_over():
+    assert describe_error(OSError(errno.EIO, "Input/output error")).status_code == 503
+
+
+def test_gateway_restarts_if_its_parser_launcher_is_paused(cluster):
+    gateway = psutil.Process(cluster.get_pid("gateway-0"))
+    next(child for child in gateway.children() if "parser" in child.name()).suspend()
+    wait_until(lambda: not gateway.is_running())
+    cluster.wait_until_ready("gateway-0")

@@ -21,6 +21,7 @@ def test_health_reports_a_supervisor_that_does_not_answer(tmp_path):
             supervisors[0].suspend()
             wait_until(lambda: "the supervisor of host a does not answer" in client.get_health().problems)
             wait_until(lambda: httpx.get(f"{cluster.urls[-1]}/readyz", timeout=60).is_success)
+            assert not cluster.get_status().ready
             supervisors[1].suspend()
             wait_until(lambda: "confirms this host's time" in httpx.get(f"{cluster.urls[-1]}/readyz", timeout=60).text)
         finally:

@@ -1,5 +1,6 @@
 """The HTTP status and body for each kind of failure."""
 
+import errno
 import logging
 
 from aiohttp import web
@@ -54,6 +55,8 @@ def describe_error(error: Exception) -> ErrorReply:
         return ErrorReply(error.status, error.reason.lower())
     if is_disk_full_error(error):
         return ErrorReply(503, "this gateway's disk is full")
+    if isinstance(error, OSError) and error.errno in (errno.EIO, errno.EROFS, errno.EUCLEAN):
+        return ErrorReply(503, f"this gateway's disk has failed: {error.strerror}")
     for error_type, status_code in _STATUS_CODES.items():
         if isinstance(error, error_type):
             return ErrorReply(status_code, str(error), has_no_result=isinstance(error, NoResultError))

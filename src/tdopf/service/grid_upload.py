@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from tdopf.api.types import ErrorReply, GridImport, ImportProgress
 from tdopf.cluster.catalog.monitoring import get_health
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.process import kill_if_paused
 from tdopf.cluster.runtime.upgrade import confirm_upgrade
 from tdopf.service import import_process
 from tdopf.service.errors import HttpError
@@ -68,6 +69,7 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
         env=os.environ | {"TMPDIR": str(bundle_path.parent)},  # Deleted even if the process is killed.
         limit=_MAX_EVENT_BYTES,
     )
+    watchdog = asyncio.create_task(kill_if_paused(process.pid))
     try:
         event: import_process.Event = ImportProgress(0, None)
         while isinstance(event, ImportProgress):
@@ -76,6 +78,7 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
                 async with asyncio.timeout(_HEARTBEAT_SECONDS):
                     event = await _read_event(process)
     finally:
+        watchdog.cancel()
         with suppress(ProcessLookupError):
             process.kill()
         await process.communicate()

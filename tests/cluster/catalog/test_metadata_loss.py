@@ -386,3 +386,15 @@ async def test_case_may_end_while_a_read_refreshes_the_marks(grid):
     grid.etcd.endpoints.opened_connection_count += 1
     with patch.object(grid.blobs, "read_marks", withdraw_case_and_read_marks):
         assert (await grid.catalog.get_latest(grid.name)).case == grid.cases[1]
+
+
+async def test_repeated_deletion_stores_a_mark_that_only_a_minority_has(grid):
+    with (
+        patch.object(grid.blobs, "advance_mark", side_effect=StorageUnavailableError),
+        pytest.raises(StorageUnavailableError),
+    ):
+        await grid.catalog.store.delete_grid(grid.name)
+    minority_marks = await grid.blobs.read_marks() | {f"{grid.name}/1": 0}
+    with patch.object(grid.blobs, "read_marks", return_value=minority_marks):
+        await grid.catalog.store.delete_grid(grid.name)
+    assert f"{grid.name}/1" in await grid.blobs.read_marks()

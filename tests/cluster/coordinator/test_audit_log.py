@@ -34,3 +34,11 @@ def test_write_error_interrupts_the_case_and_the_log_stays_readable(tmp_path, ro
         log.append_rounds(create_rounds("second", round_count))
     log.append_rounds(create_rounds("third", 1))
     assert [json.loads(line)["tag"]["case_id"] for line in path.read_text().splitlines()] == ["first", "third"]
+
+
+@pytest.mark.parametrize("lines", [b"", b"{}\n"])
+@pytest.mark.parametrize("tail", [b"", b'{"tag', bytes(100)])
+def test_line_that_a_power_loss_has_torn_is_removed(tmp_path, lines, tail):
+    (tmp_path / AUDIT_FILE).write_bytes(lines + tail)
+    AuditLog(tmp_path)
+    assert (tmp_path / AUDIT_FILE).read_bytes() == lines

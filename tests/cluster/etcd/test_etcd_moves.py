@@ -93,3 +93,11 @@ def test_directory_from_before_a_move_is_resumed_with_the_members_that_it_knows(
 
         move_member(cluster, "etcd-2", "e")
         assert "needs 1 more of its members at" in run_tdopf(*restore_directory(), expected_status=1)
+
+
+def test_former_host_sets_the_directory_of_a_moved_member_aside(tmp_path):
+    with start_with_spare_hosts(tmp_path, "abcd") as cluster:
+        move_member(cluster, "etcd-0", "d")
+        directory = cluster.get_host("a").directory.get_node_directory("etcd-0")
+        wait_until(lambda: not (directory / "data").exists())
+        assert list(directory.glob("replaced/*/member/wal/*.wal"))

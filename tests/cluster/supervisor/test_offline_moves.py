@@ -1,6 +1,7 @@
 from contextlib import suppress
 
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.membership import find_voter_id, list_members
 from tdopf.cluster.supervisor import operations
 from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.model.errors import InputError
@@ -18,3 +19,13 @@ def test_stopped_cluster_starts_after_each_accepted_change_of_a_peer_port(tmp_pa
                 cluster.run(operations.apply_edited_config)
             path.write_bytes(cluster.directory.adopted_config_path.read_bytes())
         cluster.start(timeout=120)
+
+
+def test_member_has_its_new_peer_url_after_the_start_of_the_cluster(tmp_path):
+    with start_cluster(tmp_path, worker_count=0, roles=INFRASTRUCTURE_ROLES) as cluster:
+        cluster.stop()
+        path, port = cluster.directory.config_path, cluster.config.get_node("etcd-0").peer_port
+        path.write_text(path.read_text().replace(f"peer_port = {port}", f"peer_port = {port + 100}"))
+        cluster.start(timeout=120)
+        members = cluster.run(lambda context: list_members(context.etcd))
+        assert find_voter_id(members, cluster.directory.read_config().get_node("etcd-0"))

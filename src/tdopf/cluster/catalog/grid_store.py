@@ -138,6 +138,7 @@ class GridStore:
         self._blobs = blobs
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
+        self._acknowledged_marks: dict[str, Mark] = {}  # By a majority. A mark that was read may be on one node.
         self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
         self._history_id: bytes | None = None  # As last read from etcd.
         self._mark_confirmation = MarkConfirmation()
@@ -345,7 +346,7 @@ class GridStore:
             await self._delete_keys(name, item, tombstone, incarnation)
         elif not incarnation:
             raise NotFoundError(f"no grid is named {name!r}")
-        await self.advance_deletion_marks()
+        await self.advance_deletion_marks(name)
 
     async def repeat_lost_deletion(self, name: str) -> None:
         """Delete the grid of ``name`` if it exists only because etcd has lost its deletion."""
@@ -415,7 +416,7 @@ class GridStore:
                 counters[format_correction_counter(grid.id)] = Mark(compute_mark(grid).microseconds)
         await self._store_marks({grid.name: compute_mark(grid) for grid in grids} | counters)
 
-    async def advance_deletion_marks(self) -> None:
+    async def advance_deletion_marks(self, deleted_name: str | None = None) -> None:
         """Raise each stored mark that is behind its name's tombstone, but never above an existing grid of that name.
 
         A tombstone has no checksum and a mark never decreases, so one member's copy only selects the names to read.
@@ -423,7 +424,7 @@ class GridStore:
         stored, marks = await self.get_marks(), {}
         for item in (await self._etcd.get_prefix(keys.TOMBSTONES)).items:
             name = item.key.removeprefix(keys.TOMBSTONES)
-            if item.value != json.encode(stored.get(name, Mark()).incarnation):
+            if name == deleted_name or item.value != json.encode(stored.get(name, Mark()).incarnation):
                 grid, tombstone = await self._read_name(name)
                 with suppress(DamagedRecordError):
                     marks[name] = Mark(decode_grid(grid).incarnation if grid else decode_tombstone(tombstone))
@@ -468,13 +469,18 @@ class GridStore:
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:
         stored = await self.get_marks()
+        missing = {
+            name: mark
+            for name, mark in marks.items()
+            if mark > min(stored.get(name, Mark()), self._acknowledged_marks.get(name, Mark()))
+        }
         await asyncio.gather(
             *(
                 self._blobs.advance_mark(mark.format_stored_name(name), mark.microseconds)
-                for name, mark in marks.items()
-                if mark > stored.get(name, Mark())
+                for name, mark in missing.items()
             )
         )
+        self._acknowledged_marks |= missing
 
     async def _read_name(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
         """Return the grid record and the tombstone of ``name``, as a majority has them at one revision."""

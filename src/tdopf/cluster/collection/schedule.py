@@ -17,6 +17,7 @@ from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, 
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.runtime.process import kill_if_paused
 from tdopf.cluster.transport.tasks import run_until_first_completes
 
 logger = logging.getLogger(__name__)
@@ -101,11 +102,13 @@ async def _run_process(context: NodeContext, grace_seconds: float) -> Collection
     child = await asyncio.create_subprocess_exec(
         *(sys.executable, "-P", "-m", process.__name__, *arguments), stdout=asyncio.subprocess.PIPE
     )
+    watchdog = asyncio.create_task(kill_if_paused(child.pid))
     try:
         output, _ = await asyncio.wait_for(child.communicate(), _PROCESS_TIMEOUT_SECONDS)
     except TimeoutError:
         return f"its process on {context.node.name} did not finish within {_PROCESS_TIMEOUT_SECONDS:g} s"
     finally:
+        watchdog.cancel()
         with suppress(ProcessLookupError):
             child.kill()
         await child.wait()

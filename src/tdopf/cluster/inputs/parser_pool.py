@@ -18,6 +18,7 @@ from tdopf.cluster.inputs.parser_process import (
     send_frame,
 )
 from tdopf.cluster.inputs.parser_socket import ParserSocket
+from tdopf.cluster.runtime.process import kill_if_paused
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.element_index import GridIndex
@@ -125,7 +126,7 @@ class ParserPool:
     """Create it before the process starts any thread, because it forks."""
 
     def __init__(self) -> None:
-        self._launcher = fork_launcher()
+        self._launcher_pid, self._launcher = fork_launcher()
         self._partitions = PartitionedResource(
             _Partition(self._launcher, niceness=0), _Partition(self._launcher, _BACKGROUND_NICENESS)
         )
@@ -134,9 +135,11 @@ class ParserPool:
         """Run until cancelled. Raise if the launcher exits, since only a restart of the node can replace it."""
         loop, has_exited = asyncio.get_running_loop(), asyncio.Event()
         loop.add_reader(self._launcher, has_exited.set)
+        watchdog = asyncio.create_task(kill_if_paused(self._launcher_pid))
         try:
             await has_exited.wait()
         finally:
+            watchdog.cancel()
             loop.remove_reader(self._launcher)
         raise ChildProcessError("the parser launcher has exited")
 

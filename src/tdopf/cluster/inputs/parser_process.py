@@ -76,12 +76,11 @@ def receive_frame(connection: socket.socket) -> bytes:
     return _receive_exactly(connection, length)
 
 
-def fork_launcher() -> socket.socket:
-    """Return the socket on which to send the launcher one end of each new parser's connection."""
+def fork_launcher() -> tuple[int, socket.socket]:
+    """Return the launcher's pid, and the socket on which to send it one end of each new parser's connection."""
     node_end, launcher_end = socket.socketpair()
     with launcher_end:
-        _fork_child(_serve_launches, launcher_end, node_end, "parser-launcher")
-    return node_end
+        return _fork_child(_serve_launches, launcher_end, node_end, "parser-launcher"), node_end
 
 
 def _receive_exactly(connection: socket.socket, length: int) -> bytes:
@@ -96,10 +95,10 @@ def _receive_exactly(connection: socket.socket, length: int) -> bytes:
 
 def _fork_child(
     serve: Callable[[socket.socket], None], connection: socket.socket, parent_socket: socket.socket, name: str
-) -> None:
+) -> int:
     parent_pid = os.getpid()
-    if os.fork():
-        return
+    if pid := os.fork():
+        return pid
     try:
         exit_with_parent(parent_pid)
         set_process_name(name)

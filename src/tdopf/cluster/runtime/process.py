@@ -2,9 +2,12 @@
 
 import asyncio
 import logging
+import os
 import signal
 import time
 from collections.abc import Coroutine
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -18,6 +21,9 @@ ALLOCATOR_ENVIRONMENT = {
     "GLIBC_TUNABLES": ":".join(f"glibc.malloc.{name}={value}" for name, value in _MALLOC_TUNABLES.items()),
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
+
+ACTIVITY_POLL_SECONDS = 1
+MAX_BLOCKED_POLL_COUNT = 15
 
 _MIN_RESTART_DELAY_SECONDS = 0.1
 _MAX_RESTART_DELAY_SECONDS = 5.0
@@ -53,6 +59,25 @@ class ProcessState(msgspec.Struct):
         else:
             self.restart_count += 1
             self.record_problem(f"ended by signal {-exit_status}" if exit_status else "exited with status 0")
+
+
+def read_process_activity(pid: int) -> tuple[str, int]:
+    """Return the state letter of ``/proc/PID/stat``, which is empty after an exit, and the CPU time in clock ticks."""
+    with suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return fields[0], int(fields[11]) + int(fields[12])
+    return "", 0
+
+
+async def kill_if_paused(pid: int) -> None:
+    """Run until the child ``pid`` has exited. Polls are counted, so a pause that includes the caller does not count."""
+    paused_count = 0
+    while state := read_process_activity(pid)[0]:
+        paused_count = paused_count + 1 if state == "T" else 0
+        if paused_count > MAX_BLOCKED_POLL_COUNT:
+            os.kill(pid, signal.SIGKILL)
+            return
+        await asyncio.sleep(ACTIVITY_POLL_SECONDS)
 
 
 class RestartBackoff:

@@ -8,9 +8,9 @@ from contextlib import aclosing, suppress
 from typing import NamedTuple
 
 from tdopf.cluster.catalog.checksums import is_damaged
-from tdopf.cluster.config.schema import NodeConfig
+from tdopf.cluster.config.schema import NodeConfig, Role
 from tdopf.cluster.etcd import recovery
-from tdopf.cluster.etcd.directories import delete_replaced_directories, is_witness
+from tdopf.cluster.etcd.directories import archive_directory, delete_replaced_directories, is_witness
 from tdopf.cluster.etcd.evidence import DiskEvidence
 from tdopf.cluster.etcd.forwarded_reads import FORWARD_READ
 from tdopf.cluster.etcd.gate import EtcdGate
@@ -76,6 +76,19 @@ class EtcdMembers:
     def drop_evidence_except(self, assigned: Collection[NodeConfig]) -> None:
         for config in self._evidence.keys() - assigned:
             self._evidence.pop(config).clear()
+
+    async def archive_moved_members(self) -> None:
+        """Set a moved member's directory aside once its successor is verified. After a move back, it would be old."""
+        context = self._context
+        for member in context.config.get_nodes(Role.ETCD):
+            path = get_data_directory(context.directory, member.name)
+            if member.host != self._host_name and path.exists():
+                probe = (await recovery.survey_members(context.config, context.rpc, [member.name])).probes.get(
+                    member.name
+                )
+                is_unused = member in context.config.nodes and member.name not in self._enabled
+                if is_unused and probe and probe.activity.is_serving and probe.disk.is_witness:
+                    archive_directory(path)
 
     async def _free_space_periodically(self, member: EtcdMember) -> None:
         """Delete the member's replaced directories before they take the reserve that garbage collection needs."""

@@ -85,6 +85,9 @@ class Supervisor:
                 tasks.create_task(_run_periodically(self._confirm_upgrade, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(self._clock.compare_clocks_periodically())
                 tasks.create_task(_run_periodically(self._run_study_coordinators, _RECONCILE_INTERVAL_SECONDS))
+                tasks.create_task(
+                    _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
+                )
                 tasks.create_task(server.serve())
         finally:
             # etcd stops last, so that the other nodes can release their leases.

@@ -3,7 +3,7 @@
 import asyncio
 import fcntl
 from collections.abc import Awaitable, Callable, Collection
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,6 +14,8 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.provisioning import initialize_single_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.etcd.binary import find_etcd
+from tdopf.cluster.etcd.membership import find_voter_id, list_members
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.versions import read_data_version
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
@@ -22,6 +24,7 @@ from tdopf.cluster.supervisor.config_changes import rebase_edit
 from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
 from tdopf.cluster.supervisor.messages import ClusterError
+from tdopf.cluster.supervisor.operations import start_node, stop_node
 from tdopf.cluster.supervisor.status import (
     READY_TIMEOUT_SECONDS,
     ClusterStatus,
@@ -123,13 +126,25 @@ def stop_cluster(path: Path) -> bool:
 
 async def _wait_until_ready_or_blocked(context: ClusterContext, timeout: float) -> str | None:
     """Return None once every node serves, or the command for which etcd waits."""
-    ready = asyncio.create_task(wait_until_ready(context, context.config.nodes, timeout))
+    ready = asyncio.create_task(_wait_for_nodes(context, timeout))
     blocked = asyncio.create_task(wait_for_resume_command(context))
     try:
         await asyncio.wait([ready, blocked], return_when=asyncio.FIRST_COMPLETED)
         return ready.result() if ready.done() else blocked.result()
     finally:
         await cancel_tasks([ready, blocked])
+
+
+async def _wait_for_nodes(context: ClusterContext, timeout: float) -> None:
+    """A recovery starts an etcd member with its former peer URL. A restart beside the others gives it the new one."""
+    await wait_until_ready(context, context.config.nodes, timeout)
+    members = context.config.get_nodes(Role.ETCD)
+    with suppress(EtcdError):  # The operator may have stopped a majority.
+        for member in members if len(members) > 1 else ():
+            if not find_voter_id(await list_members(context.etcd), member):
+                await stop_node(context, member.name)
+                await start_node(context, member.name)
+                await wait_until_ready(context, members, timeout)
 
 
 def _read_local_config(directory: ClusterDirectory) -> ClusterConfig | None:

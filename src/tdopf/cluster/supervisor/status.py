@@ -75,7 +75,7 @@ async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
     )
     nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
     return ClusterStatus(
-        ready=all(node.state in ("ready", "draining") for node in nodes),
+        ready=all(node.state in ("ready", "draining") and node.name in processes for node in nodes),
         urls=config.get_gateway_urls(),
         token=tokens.admin,
         tokens=tokens,

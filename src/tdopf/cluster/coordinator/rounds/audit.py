@@ -1,5 +1,6 @@
 """The audit log: the tags of the replies that each round used, as JSON lines. docs/guarantees.md has the format."""
 
+import mmap
 import os
 from collections import Counter
 from dataclasses import dataclass, field
@@ -38,6 +39,7 @@ class AuditLog:
     def __init__(self, directory: Path) -> None:
         self._path = directory / AUDIT_FILE
         self._path.touch()
+        self._remove_torn_line()
         # It only rotates the files, because its writes swallow errors.
         self._rotator = RotatingFileHandler(self._path, backupCount=_ROTATED_FILE_COUNT, delay=True)
 
@@ -62,6 +64,13 @@ class AuditLog:
                 self._append_lines(b"".join(json.encode(line) + b"\n" for line in lines))
             except OSError as error:
                 raise AuditLogError(f"cannot append to the audit log {self._path}: {error}") from error
+
+    def _remove_torn_line(self) -> None:
+        """A power loss can leave part of a line, or NUL bytes, to which the next record would be joined."""
+        if size := self._path.stat().st_size:
+            with self._path.open("rb") as file, mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as contents:
+                intact_size = contents.rfind(b"\n") + 1
+            os.truncate(self._path, intact_size)
 
     def _append_lines(self, data: bytes) -> None:
         """Append all of ``data``, or nothing."""
