@@ -13,4 +13,7 @@ Any other line that delivers power although neither end has a target of power is
 
 **Cost.** Such a line needs its `targetPpcc`. A stored model does not show the misreading, and needs `grid add`.
 
+An independent test found that the check of `targetIdc` used the larger `targetUdc` of both ends, even an unused one, and so refused a consistent line.
+It now uses that of the end that controls the voltage.
+
 **Test.** The last two tests in `tests/formats/powsybl/test_cgmes_steady_state.py`, and `test_cgmes_dc_current_control.py`.

@@ -6,7 +6,10 @@
 
 **Cause.** pypowsybl has no bus at such a node, and the importer took each one out of service.
 
-**Fix.** The node is in service if it has a consumer with load, and its generators' ranges cover that load.
+**Fix.** The node is in service if its generators' schedules are within 10% of its load, and their ranges cover it.
+
+**Failed attempt.** Judging only by the ranges started a stopped wind farm for its auxiliary load, so its forecast of 0 MW made the grid infeasible.
+A second independent test found that. The first test's machine was also scheduled at 0 MW, and stays out of service unless it is given 40 MW.
 
 **Rejected.** Energising every such node: a stopped plant whose station supply is below its minimum output would make the whole grid infeasible.
 

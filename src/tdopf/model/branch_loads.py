@@ -1,4 +1,4 @@
-"""The parts of bus loads that end with the outage of a branch."""
+"""The sources and the parts of bus loads that end with the outage of a branch."""
 
 from dataclasses import replace
 
@@ -59,3 +59,13 @@ def remove_branch_loads(
     ]
     buses = replace(buses, load_mw=load_mw, load_mvar=load_mvar)
     return replace(network, buses=buses, branches=replace(branches, bus_load_mva=remaining_mva)), warnings
+
+
+def describe_disconnected_sources(own: TransmissionNetwork, rows: IntegerArray) -> list[str]:
+    """Return a warning for each generator in service in the model ``own`` that the outage of ``rows`` stops."""
+    if (branch_index := own.generators.branch_index) is None:
+        return []
+    return [
+        f"gen.{row + 1} is out of service, behind the switches of branch.{branch_index[row] + 1}"
+        for row in np.flatnonzero(own.generators.in_service & np.isin(branch_index, rows))
+    ]

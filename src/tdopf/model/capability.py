@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
-from tdopf.model.transmission import Generators
+from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.transmission import Generators, UnitRange
 
 _TOLERANCE_MVAR = 1e-9
 
@@ -89,17 +89,43 @@ def list_moved_curves(model: Generators, generators: Generators) -> dict[int, Fl
 def extend_reactive_ranges(model: Generators, generators: Generators) -> Generators:
     """Give each generator of ``list_moved_curves`` the range of Q that its polygon has in its range of P.
 
-    It stays within the Mvar that a limit on the apparent power of its terminal or its unit has reserved.
+    If that can exceed a limit on the apparent power of its terminal or unit, Q gets what the range of P leaves.
     """
     if not (curves := list_moved_curves(model, generators)):
         return generators
-    terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw
-    q_mvar = np.array([generators.q_min_mvar, generators.q_max_mvar])
-    reserved_mvar = np.outer([-1, 1], np.where(np.isfinite(terminal_mw), np.abs(q_mvar).max(axis=0), np.inf))
-    for unit in generators.unit_limits or ():
-        if not unit.is_active_power:
-            reserved_mvar[:, unit.generator_index] = q_mvar[:, unit.generator_index]
+    # Signed, so that both sides are upper limits.
+    own_mvar = np.array([-generators.q_min_mvar, generators.q_max_mvar])
+    limits_mvar = own_mvar.copy()
     for row, points in curves.items():
-        lowest, highest = compute_reactive_extent(points, generators.p_min_mw[row], generators.p_max_mw[row])
-        q_mvar[:, row] = max(lowest, reserved_mvar[0, row]), min(highest, reserved_mvar[1, row])
-    return replace(generators, q_min_mvar=q_mvar[0], q_max_mvar=q_mvar[1])
+        power, lower, upper = clip_curve(points, generators.p_min_mw[row], generators.p_max_mw[row]).T
+        limits_mvar[:, row] = -lower.min(), upper.max()
+        limit_mva = np.inf if generators.terminal_limit_mva is None else generators.terminal_limit_mva[row]
+        if np.hypot(power, [lower, upper]).max() > limit_mva:
+            limits_mvar[:, row] = limits_mvar[:, row].clip(max=_compute_reactive_margin(limit_mva, power))
+    reserved_mvar = np.minimum(own_mvar, limits_mvar)
+    unit_ranges = {int(unit.generator_index[0]): unit for unit in generators.unit_ranges or ()}
+    for unit in generators.unit_limits or ():
+        rows = unit.generator_index[generators.in_service[unit.generator_index]]
+        if unit.is_active_power or not (moved := [row for row in rows if row in curves]):
+            continue
+        margin_mvar = _compute_reactive_margin(unit.limit_mva, _sum_active_ranges(generators, rows, unit_ranges))
+        for limits, reserved in zip(limits_mvar, reserved_mvar, strict=True):
+            extension, available = limits[moved] - reserved[moved], max(margin_mvar - reserved[rows].sum(), 0.0)
+            if extension.sum() > available:
+                limits[moved] = reserved[moved] + extension * available / extension.sum()
+    return replace(generators, q_min_mvar=-limits_mvar[0], q_max_mvar=limits_mvar[1])
+
+
+def _compute_reactive_margin(limit_mva: float, p_mw: FloatArray) -> float:
+    return float(np.sqrt(max(limit_mva**2 - np.square(p_mw).max(), 0.0)))
+
+
+def _sum_active_ranges(generators: Generators, rows: IndexArray, unit_ranges: dict[int, UnitRange]) -> FloatArray:
+    """Return the lowest and highest total MW of ``rows``, which are the machines in service of one unit."""
+    range_mw = np.array([generators.p_min_mw[rows], generators.p_max_mw[rows]])
+    for row in rows.tolist():
+        if unit := unit_ranges.get(row):  # By its first machine.
+            is_member = np.isin(rows, unit.generator_index)
+            total_mw = np.clip([unit.p_min_mw, unit.p_max_mw], *range_mw[:, is_member].sum(axis=1))
+            return total_mw + range_mw[:, ~is_member].sum(axis=1)
+    return range_mw.sum(axis=1)

@@ -251,6 +251,8 @@ def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> 
     bus_status[generators.bus_index[generator_values > 0]] = True
     bus_status[branches.from_index[branch_values > 0]] = bus_status[branches.to_index[branch_values > 0]] = True
     generator_status = override_values(own.generators, generator_values) > 0
+    if generators.branch_index is not None:
+        generator_status &= ~np.isin(generators.branch_index, np.flatnonzero(branch_values == 0))
     branch_status = override_values(own.branches, branch_values) > 0
     if lines is not None and own.dc_lines is not None:
         lines = replace(lines, in_service=own.dc_lines & bus_status[lines.from_index] & bus_status[lines.to_index])

@@ -93,6 +93,8 @@ class Generators:
     is_scheduled: BoolArray | None = None  # Its active power is fixed, so p_min_mw equals p_max_mw.
     is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
     terminal_limit_mw: FloatArray | None = None  # The largest |P| at which its terminal allows its whole range of Q.
+    terminal_limit_mva: FloatArray | None = None  # The limit on its terminal's apparent power. None if none has one.
+    branch_index: IndexArray | None = None  # The branch whose outage disconnects it, or -1. None if none has one.
     # In a model, their machines' ranges are their shares. A forecast has their own ranges, and unit_ranges.
     units: tuple[GeneratingUnit, ...] | None = None
     unit_limits: tuple[UnitLimit, ...] | None = None
@@ -167,7 +169,7 @@ class SharedLimits:
 
     returning_index: IndexArray  # Into the generators, then the branches.
     limited_index: IndexArray  # Into the buses, then the generators.
-    limits: FloatArray  # As ``Buses.load_limits``. A generator's ``terminal_limit_mw`` is in column 0.
+    limits: FloatArray  # As ``Buses.load_limits``. A generator's two terminal limits are in columns 0 and 1.
 
 
 @dataclass(frozen=True, slots=True)

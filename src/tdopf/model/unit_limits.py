@@ -48,7 +48,7 @@ def _compute_available_power(
         return factor * np.where(factor == 0, 0.0, maximum_mw)  # maximum_mw can be infinite.
 
     is_stated, share_mw, rating_mw = ~np.isnan(p_mw), unit.share * unit.p_max_mw, unit.machine_limits_mw[1]
-    unit_scale = 1.0 if is_stated.all() else min(scale[~is_stated].max(), 1.0)
+    unit_scale = min(scale.max(), 1.0)
     is_shared = ~is_stated & (scale >= unit_scale)
     own_mw = np.where(is_stated, p_mw, scale_maximum(scale, np.minimum(share_mw, rating_mw)))
     scaled_mw = scale_maximum(np.where(is_shared, scale, unit_scale), share_mw).sum()

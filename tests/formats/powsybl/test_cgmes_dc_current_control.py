@@ -13,7 +13,7 @@ from tests.support.cgmes_files import CgmesModel
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl")
 
 
-def build_archive_with_dc_link(powsybl, *, controls_current):
+def build_archive_with_dc_link(powsybl, *, controls_current, unused_target_kv=0):
     """Return a model whose line-commutated link takes 200 MW, or 500 A at 400 kV, beside a line of 60 MVA."""
     model = CgmesModel()
     model.add_limit("L1_T1", 60, "ApparentPowerLimit")
@@ -40,11 +40,13 @@ def build_archive_with_dc_link(powsybl, *, controls_current):
                 text = text.replace("CsPpccControlKind.activePower", "CsPpccControlKind.dcCurrent")
                 text = re.sub(r"(<cim:ACDCConverter.targetPpcc>)[^<]*", r"\g<1>0", text)
                 text = re.sub(r"(<cim:CsConverter.targetIdc>)[^<]*", r"\g<1>500", text)
+                text = re.sub(r"(targetUdc>)0(\.0*)?<", rf"\g<1>{unused_target_kv}<", text)
             target.writestr(name, text)
     return buffer.getvalue()
 
 
-def test_link_under_current_control_keeps_its_schedule(powsybl):
-    data = build_archive_with_dc_link(powsybl, controls_current=True)
+@pytest.mark.parametrize("unused_target_kv", [0, 500])
+def test_link_under_current_control_keeps_its_schedule(powsybl, unused_target_kv):
+    data = build_archive_with_dc_link(powsybl, controls_current=True, unused_target_kv=unused_target_kv)
     lines = convert_model(ConversionTask(data, {}, (0.9, 1.1))).network.dc_lines
     assert lines.p_max_mw[0] == pytest.approx(200, abs=1)

@@ -129,9 +129,30 @@ def test_screened_outage_disconnects_the_load(tmp_path, cells):
     assert [item.value for item in actual.violations] == pytest.approx([item.value for item in expected.violations])
 
 
-def test_outage_that_isolates_a_radial_load_is_refused(tmp_path):
+@pytest.mark.parametrize("class_name", ["EnergyConsumer", "StationSupply"])
+def test_outage_that_isolates_a_radial_load_is_refused(tmp_path, class_name):
     model = CgmesModel(is_node_breaker=True)
     model.add_transformer("T", "B", "C1")
-    model.add_equipment("EnergyConsumer", "TOWN", ["C1"], {}, {"p": 20, "q": 10})
+    model.add_equipment(class_name, "TOWN", ["C1"], {}, {"EnergyConsumer.p": 20, "EnergyConsumer.q": 10})
     with pytest.raises(InputError, match="20 MW of load but no generator"):
         apply_forecast(model, tmp_path, "element,in_service\nbranch.T,false\n")
+
+
+def test_bus_without_a_busbar_section_keeps_its_load(tmp_path):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_transformer("T", "B", "C1")
+    model.add_line("L2", "A", "C2")
+    model.add_breaker("CB", "C1", "C2")
+    model.add_equipment("EnergyConsumer", "TOWN", ["C1"], {}, {"p": 20, "q": 10})
+    assert apply_forecast(model, tmp_path, "element,in_service\nbranch.T,false\n").buses.load_mw.sum() == 320
+
+
+def test_line_outage_disconnects_a_source_with_its_load(tmp_path):
+    model = create_model_with_line_load()
+    model.add_injection("WIND", "B1", -15)
+    network = apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,false\n")
+    assert (network.buses.load_mw.sum(), network.generators.in_service.tolist()) == (300, [True, True, False])
+    network = apply_forecast(model, tmp_path, "element,scale\n")
+    screener = OutageScreener(OperatingPoint(network, solve_transmission(network).solution))
+    lost_mw = [screener.screen_outage(Outage(False, row)).lost_generation_mw for row in (0, 1)]
+    assert lost_mw == pytest.approx([0, 15])

@@ -63,6 +63,7 @@ class Generator(Element):
     requires_cost: bool = True  # Otherwise it has no cost, unless a row of the cost table names it.
     is_scheduled: bool = False
     terminal_limit_mw: float = math.inf
+    terminal_limit_mva: float = math.inf
     unit_id: str = ""  # If it shares a unit's limits with other machines.
     unit_share: float = 1.0
     unit_limits_mw: Interval = (-math.inf, math.inf)
@@ -80,6 +81,7 @@ class Branch(Element):
     end_shunts_pu: tuple[complex, complex] = (0j, 0j)
     bus_shunts_mva: tuple[complex, complex] = (0j, 0j)
     bus_loads_mva: tuple[complex, complex] = (0j, 0j)
+    injection_ids: tuple[str, ...] = ()  # Those on its side of its switches.
     tap_ratio: float = 1.0
     shift_deg: float = 0.0
     max_rating_mva: float = math.inf

@@ -33,7 +33,6 @@ from tdopf.model.transmission import (
     SharedLimits,
     Statuses,
     TransmissionNetwork,
-    UnitLimit,
 )
 from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
@@ -84,7 +83,7 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
     network = TransmissionNetwork(
         BASE_MVA,
         _build_buses(numbers, compute_first_assigned_number(bus_numbers)),
-        _build_generators(elements.generators, bus_index, elements.unit_limits),
+        _build_generators(elements, bus_index),
         _build_branches(elements.branches, bus_index, elements.warnings),
         dc_lines=_build_dc_lines(elements.dc_lines, bus_index) if has_dc_line else None,
         statuses=statuses,
@@ -211,7 +210,7 @@ def _build_shared_limits(elements: Elements, bus_index: dict[Bus, int]) -> Share
     }
     for index, generator in enumerate(elements.generators, len(bus_index)):
         if (item := shared.get(generator.id)) and isinstance(item.limited, Generator):
-            targets[generator.id] = index, (item.limited.terminal_limit_mw, np.inf, np.inf)
+            targets[generator.id] = index, (item.limited.terminal_limit_mw, item.limited.terminal_limit_mva, np.inf)
     element_index = {element: index for index, element in enumerate([*elements.generators, *elements.branches])}
     rows = [(element_index[element], *targets[key]) for key, item in shared.items() for element in item.returning]
     returning_index, limited_index, limits = zip(*rows, strict=True)
@@ -229,15 +228,18 @@ def _list_units(items: list[Generator]) -> Iterator[GeneratingUnit]:
         yield GeneratingUnit(np.array(rows, np.int32), *machines[0].unit_limits_mw, share, limits_mw)
 
 
-def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_limits: list[UnitLimit]) -> Generators:
-    if not items:
+def _build_generators(elements: Elements, bus_index: dict[Bus, int]) -> Generators:
+    if not (items := elements.generators):
         raise InputError("the model has no generator")
     p_min, p_max = _collect_field(items, "p_limits_mw").T.copy()
     q_min, q_max = _collect_field(items, "q_limits_mvar").T.copy()
     curve, q_per_p = _collect_field(items, "capability_curve"), _collect_field(items, "q_per_p")
     terminal_limit_mw = _collect_field(items, "terminal_limit_mw")
+    terminal_limit_mva = _collect_field(items, "terminal_limit_mva")
     curve_points = {row: item.curve_points for row, item in enumerate(items) if item.curve_points is not None}
     exponent = _collect_field(items, "q_voltage_exponent")
+    branch_rows = {key: row for row, branch in enumerate(elements.branches) for key in branch.injection_ids}
+    branch_index = np.array([branch_rows.get(item.id, -1) for item in items], np.int32)
     generators = Generators(
         bus_index=np.array([bus_index[item.bus] for item in items], np.int32),
         in_service=_collect_field(items, "in_service", bool),
@@ -254,8 +256,10 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_li
         is_scheduled=_omit_if_all_false(_collect_field(items, "is_scheduled", bool)),
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
         terminal_limit_mw=terminal_limit_mw if np.isfinite(terminal_limit_mw).any() else None,
+        terminal_limit_mva=terminal_limit_mva if np.isfinite(terminal_limit_mva).any() else None,
         units=tuple(_list_units(items)) or None,
-        unit_limits=tuple(unit_limits) or None,
+        branch_index=branch_index if (branch_index >= 0).any() else None,
+        unit_limits=tuple(elements.unit_limits) or None,
         curve_points=curve_points or None,
         q_voltage_exponent=exponent if exponent.any() else None,
     )

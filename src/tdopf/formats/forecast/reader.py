@@ -44,7 +44,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_fi
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
-from tdopf.model.branch_loads import remove_branch_loads, scale_branch_loads
+from tdopf.model.branch_loads import describe_disconnected_sources, remove_branch_loads, scale_branch_loads
 from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.converter_limits import apply_converter_current_limits
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
@@ -219,7 +219,7 @@ def _override_network(
         _, branch_values = split_status_column(own, values["in_service"])
         outage_rows = np.flatnonzero(branch_values == 0)
         network, load_warnings = remove_branch_loads(remove_branch_shunts(network, outage_rows), outage_rows, values)
-        warnings += load_warnings
+        warnings += [*load_warnings, *describe_disconnected_sources(own, outage_rows)]
     problems.raise_if_any()
     return network
 

@@ -24,12 +24,14 @@ def apply_shared_limits(network: TransmissionNetwork) -> TransmissionNetwork:
     limits = np.full((bus_count + len(generators.bus_index), 3), np.inf)
     limits[:bus_count] = np.inf if buses.load_limits is None else buses.load_limits
     limits[bus_count:, 0] = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw
+    limits[bus_count:, 1] = np.inf if generators.terminal_limit_mva is None else generators.terminal_limit_mva
     is_active = np.append(generators.in_service, network.branches.in_service)[shared.returning_index]
     np.minimum.at(limits, shared.limited_index[is_active], shared.limits[is_active])
+    limit_mw, limit_mva, _ = limits[bus_count:].T.copy()
     return replace(
         network,
         buses=replace(buses, load_limits=limits[:bus_count]),
-        generators=replace(generators, terminal_limit_mw=limits[bus_count:, 0].copy()),
+        generators=replace(generators, terminal_limit_mw=limit_mw, terminal_limit_mva=limit_mva),
     )
 
 

@@ -68,19 +68,21 @@ def list_branches(network: Any, buses: BusTable, archive: Archive) -> list[Branc
     def sum_reactors(element: Any, side: str) -> complex:
         return sum(siemens.get(key, 0j) for key in buses.list_auxiliary_ids(buses.get_terminal(element, side)))
 
-    def sum_loads(element: Any, side: str) -> complex:
+    def list_injection_ids(element: Any, side: str) -> list[str]:
         if not (terminal := buses.get_terminal(element, side)) or not archive.is_connected(terminal):
-            return 0j
+            return []
         identifiers = buses.list_auxiliary_ids(terminal)
         if len(identifiers) + 1 == buses.count_section_terminals(terminal):
-            return 0j  # The outage isolates the whole bus.
-        return sum(load_mva.get(key, 0j) for key in identifiers)
+            return []  # The outage isolates the whole bus.
+        return identifiers
 
     def convert_two_port(item: TwoPort) -> Branch:
         element = item.element
         branch = item.convert_to_branch(buses.can_close(element), [sum_reactors(element, side) for side in "12"])
         if any(item.is_connected):
-            branch.bus_loads_mva = sum_loads(element, "1"), sum_loads(element, "2")
+            from_ids, to_ids = (list_injection_ids(element, side) for side in "12")
+            from_mva, to_mva = (sum(load_mva.get(key, 0j) for key in keys) for keys in (from_ids, to_ids))
+            branch.bus_loads_mva, branch.injection_ids = (from_mva, to_mva), (*from_ids, *to_ids)
         return branch
 
     return list(map(convert_two_port, two_ports))

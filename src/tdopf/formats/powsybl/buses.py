@@ -13,7 +13,19 @@ from tdopf.model.identifiers import normalize_name
 
 _BRANCH_TABLES = ("lines", "2_windings_transformers")
 _AUXILIARY_CLASSES = ("LinearShuntCompensator", "NonlinearShuntCompensator", "StationSupply")
-_LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad", "AsynchronousMachine")
+_INJECTION_CLASSES = (
+    "EnergyConsumer",
+    "ConformLoad",
+    "NonConformLoad",
+    "AsynchronousMachine",
+    "SynchronousMachine",
+    "EnergySource",
+    "EquivalentInjection",
+    "ExternalNetworkInjection",
+    "PowerElectronicsConnection",
+    "StaticVarCompensator",
+    "EquivalentShunt",
+)
 _NETWORK_CLASSES = ("BusbarSection", "ACLineSegment", "PowerTransformer", "SeriesCompensator", "EquivalentBranch")
 _INJECTION_TABLES = (
     "busbar_sections",
@@ -47,6 +59,11 @@ class BusTable:
         self._add_buses(network, levels, task.default_voltage_limits_pu, star_level_ids)
         is_node_breaker = bool((levels["topology_kind"] == "NODE_BREAKER").any())
         self._graph = SwitchGraph(archive, network, prefers_connectivity_nodes=is_node_breaker)
+        self._busbar_sections = {
+            section
+            for section, terminals in self._graph.section_terminals.items()
+            if any(archive.get_equipment(item).class_name == "BusbarSection" for item in terminals)
+        }
         self._attach_open_terminals(network)
 
     def _add_buses(self, network: Any, table: Any, default_limits_pu: Interval, star_level_ids: set[str]) -> None:
@@ -131,15 +148,17 @@ class BusTable:
         )
 
     def list_auxiliary_ids(self, terminal: CimObject | None) -> list[str]:
-        """Return the shunts and loads that lose their voltage when ``terminal`` is switched off."""
-
-        def is_auxiliary(item: CimObject) -> bool:
-            return self._archive.get_equipment(item).class_name in (*_AUXILIARY_CLASSES, *_LOAD_CLASSES)
-
+        """Return the shunts, loads and sources that lose their voltage when ``terminal`` is switched off."""
         graph = self._graph
         # A TopologicalNode hides its switches.
         if not terminal or (node := graph.get_node(terminal)) != terminal.properties.get("Terminal.ConnectivityNode"):
             return []
+        # Without a BusbarSection in its section, a node with consumers or sources is itself the busbar.
+        class_names = _AUXILIARY_CLASSES + _INJECTION_CLASSES * (graph.get_section(terminal) in self._busbar_sections)
+
+        def is_auxiliary(item: CimObject) -> bool:
+            return self._archive.get_equipment(item).class_name in class_names
+
         nodes = {node, *graph.list_spur_nodes(node, is_auxiliary)}
         others = [item for item in graph.list_node_terminals(nodes) if item is not terminal]
         if not all(map(is_auxiliary, others)) or any(map(self.is_node_listed, nodes)):

@@ -175,7 +175,8 @@ def _find_current_mismatches(line: DcLine, ends: list[CimObject]) -> Iterator[st
         amps = end.parse_number("CsConverter.targetIdc")
         if end.get_literal("CsConverter.pPccControl") != "dcCurrent" or not amps > 0:
             continue
-        target_kv = max(each.parse_number("ACDCConverter.targetUdc", 0.0) for each in ends)
+        voltage_ends = [each for each in ends if each.get_literal("CsConverter.pPccControl") == "dcVoltage"] or ends
+        target_kv = max(each.parse_number("ACDCConverter.targetUdc", 0.0) for each in voltage_ends)
         target_mw = amps * (target_kv or end.parse_number("ACDCConverter.ratedUdc")) / 1e3
         if min(abs(power_mw - target_mw) for power_mw in line.dc_mw) > _DC_POWER_TOLERANCE * target_mw:
             yield (

@@ -64,7 +64,7 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     generators += sorted(injections.list_compensators(network, buses), key=get_id)
     generators.sort(key=lambda generator: generator.id in archive.battery_ids)
     generators += sorted(injections.list_scheduled_sources(network, buses, archive), key=get_id)
-    energise_self_supplied_buses(generators, archive)
+    energise_self_supplied_buses(generators, network)
     dc_lines = sorted(injections.list_dc_lines(network, buses, archive), key=get_id)
     checks.check_dc_schedules(archive, dc_lines)
     elements = Elements(list(buses.buses.values()), generators, branches, dc_lines, archive.warnings)

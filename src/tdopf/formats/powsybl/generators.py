@@ -14,6 +14,7 @@ from tdopf.model.capability import compute_curve_range, compute_reactive_extent
 from tdopf.model.errors import InputError
 
 _EQUIVALENT_CLASSES = ("ExternalNetworkInjection", "EquivalentInjection")
+_ISLAND_BALANCE_TOLERANCE = 0.1  # Of the load.
 
 
 def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Generator]:
@@ -90,19 +91,21 @@ def _replace_zero_ranges(generator: Generator, row: Any, warnings: list[str]) ->
         warnings += map(generator.format_problem, schedules)
 
 
-def energise_self_supplied_buses(generators: list[Generator], archive: Archive) -> None:
-    """Put each bus without a busbar or branch in service whose generators can supply its consumers."""
+def energise_self_supplied_buses(generators: list[Generator], network: Any) -> None:
+    """Put each bus without a busbar or branch in service whose generators are scheduled to supply its load."""
+    target_mw = network.get_generators()["target_p"].to_dict()
     by_bus: dict[Bus, list[Generator]] = defaultdict(list)
     for generator in generators:
         if generator.in_service and not generator.bus.in_service:
             by_bus[generator.bus].append(generator)
     for bus, sources in by_bus.items():
-        classes = {archive.get_object(load.id).class_name for load in bus.load_limits if load.power_mva}
+        scheduled_mw = sum(target_mw.get(source.id, source.p_limits_mw[1]) for source in sources)
         lowest, highest = np.sum([(source.p_limits_mw, source.q_limits_mvar) for source in sources], axis=0).T
         demand_mva = bus.load_mva + bus.shunt_mva.conjugate()
         demand = np.array([demand_mva.real, demand_mva.imag])
         can_balance = lowest[0] < highest[0] and ((lowest <= demand) & (demand <= highest)).all()
-        bus.in_service = bool(classes - {"StationSupply"} and can_balance)
+        is_running = abs(scheduled_mw - demand_mva.real) < _ISLAND_BALANCE_TOLERANCE * demand_mva.real
+        bus.in_service = bool(is_running and can_balance)
 
 
 def _describe_reversed_range(item: CimObject, archive: Archive) -> str:

@@ -8,12 +8,14 @@ from itertools import islice
 from typing import Any
 
 import numpy as np
+from scipy.optimize import brentq
 
 from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements, Generator, LoadLimit, SharedLimit
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.boundaries import get_boundary_kv
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.topology import SwitchGraph, list_feeding_converters
+from tdopf.model.capability import compute_reactive_extent
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import UnitLimit
 
@@ -377,14 +379,34 @@ def _record_injection_limit(limit: OperationalLimit, injection: Generator | Load
     """Keep a limit that the model's own values meet, since a forecast can raise them."""
     is_active_power = limit.item.class_name == "ActivePowerLimit"
     if isinstance(injection, Generator):
-        q_mvar = 0.0 if is_active_power else max(map(abs, injection.q_limits_mvar))
-        limit_mw = math.sqrt(max(limit_mva**2 - q_mvar**2, 0.0))
+        limit_mw = limit_mva
+        if not is_active_power:
+            limit_mw = _compute_active_limit(injection, limit_mva)
+            injection.terminal_limit_mva = min(injection.terminal_limit_mva, limit_mva)
         limit_mw = max(limit_mw, *map(abs, injection.p_limits_mw))  # Rounding must not narrow its own range.
         injection.terminal_limit_mw = min(injection.terminal_limit_mw, limit_mw)
     elif is_active_power:
         injection.limit_mw = min(injection.limit_mw, limit_mva)
     else:
         injection.limit_mva = min(injection.limit_mva, limit_mva)
+
+
+def _compute_active_limit(generator: Generator, limit_mva: float) -> float:
+    """Return the MW up to which ``limit_mva`` allows the whole reactive range of ``generator``."""
+    limit_mw = math.sqrt(max(limit_mva**2 - max(map(abs, generator.q_limits_mvar)) ** 2, 0.0))
+    (p_min_mw, p_max_mw), own_mw = generator.p_limits_mw, max(map(abs, generator.p_limits_mw))
+    if (points := generator.curve_points) is None or not own_mw < limit_mw < math.inf:
+        return limit_mw
+
+    def compute_excess(p_mw: float) -> float:
+        extent = compute_reactive_extent(
+            points, -p_mw if p_min_mw < 0 else p_min_mw, p_max_mw if p_max_mw < 0 else p_mw
+        )
+        return math.hypot(p_mw, max(map(abs, extent))) - limit_mva
+
+    if compute_excess(limit_mw) <= _ROUNDING_TOLERANCE * limit_mva:
+        return limit_mw
+    return float(brentq(compute_excess, own_mw, limit_mw)) if compute_excess(own_mw) < 0 else own_mw
 
 
 def _get_converter_mw(line: DcLine, end: int) -> float:

@@ -34,7 +34,10 @@ class Topology:
             is_available[outage.row], bus = False, sources.bus[outage.row]
             is_supplied = self._find_supplied_buses(self._island, is_available)
         else:
-            bus, is_supplied = self._network.branches.from_index[outage.row], self._open_branch(outage.row)
+            if (branch_index := self._network.generators.branch_index) is not None:
+                is_available[np.flatnonzero(branch_index == outage.row)] = False
+            bus = self._network.branches.from_index[outage.row]
+            is_supplied = self._open_branch(outage.row, is_available)
         is_lost = (self._was_supplied | (self._island == self._island[bus])) & ~is_supplied
         is_running = is_available & ~is_lost[sources.bus]
         is_running &= is_running[sources.other_end]
@@ -47,7 +50,7 @@ class Topology:
             )
         return islands
 
-    def _open_branch(self, row: int) -> BoolArray:
+    def _open_branch(self, row: int, is_available: BoolArray) -> BoolArray:
         """Return the buses that stay supplied. Of two parts, the larger one survives if it is supplied by itself."""
         sources, branches = self._sources, self._network.branches
         in_service = branches.in_service.copy()
@@ -55,10 +58,11 @@ class Topology:
         part = label_islands(replace(self._network, branches=replace(branches, in_service=in_service)))
         ends = [branches.from_index[row], branches.to_index[row]]
         if part[ends[0]] == part[ends[1]]:
-            return self._was_supplied
+            is_unchanged = np.array_equal(is_available, sources.in_service)
+            return self._was_supplied if is_unchanged else self._find_supplied_buses(part, is_available)
         ends.sort(key=lambda bus: -np.count_nonzero(part == part[bus]))
         for kept_bus, lost_bus in (ends, ends[::-1]):
-            is_supplied = self._find_supplied_buses(part, sources.in_service & (part[sources.bus] != part[lost_bus]))
+            is_supplied = self._find_supplied_buses(part, is_available & (part[sources.bus] != part[lost_bus]))
             if is_supplied[kept_bus]:
                 break
         return is_supplied

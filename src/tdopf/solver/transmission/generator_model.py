@@ -128,7 +128,7 @@ def _build_polygons(
         power, limits = corners[:, 0], sign * corners[:, 1:]  # Signed so that both sides are upper limits.
         bounds = np.minimum(sign * q_range[row], limits.max(axis=0))
         q_range[row] = sign * bounds
-        if min(bounds.sum(), power[-1] - power[0]) <= FIXED_WIDTH_PU:
+        if min(limits.max(axis=0).sum(), power[-1] - power[0]) <= FIXED_WIDTH_PU:
             continue
         slopes = sign[:, None] * compute_curve_slopes(points / base_mva, (power[:-1] + power[1:]) / 2)
         widening = max(_INTERIOR_WIDTH_PU - limits.sum(axis=1).clip(0).min(), 0.0) / 2
