@@ -12,8 +12,8 @@ over its own outgoing connections.
 that one file and restarts its gateways, so an interruption leaves a valid pair. Every `apply` with `ca.key` also repairs earlier changes.
 
 A second independent test moved such a host to another machine. The former machine's extended certificate passed the
-[check of its identity](reused-host-name-evicts-member.md), so both ran one etcd member, and acknowledged writes were lost. A supervisor whose certificate
-names an earlier address must now answer at the configured one.
+[check of its identity](reused-host-name-evicts-member.md), so both ran one etcd member, and acknowledged writes were lost. A supervisor
+must now [answer at the configured address](former-machine-keeps-running.md).
 
 **Limit.** Clients refuse the gateway of a host that was down during the change until the next `apply`, which the command asks for.
 

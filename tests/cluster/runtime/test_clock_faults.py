@@ -1,5 +1,6 @@
 """Wrong wall clocks on real supervisors that no majority of clocks can correct."""
 
+import asyncio
 import time
 from contextlib import suppress
 from functools import partial
@@ -8,7 +9,8 @@ from unittest.mock import patch
 import pytest
 
 from tdopf.cluster.collection.collector import collect_garbage
-from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, fetch_clock_state
 from tdopf.cluster.runtime.clock_history import read_clock_history
 from tdopf.cluster.transport.method import RpcError
 from testbed.clocks import enable_clock_faults, set_clock_error
@@ -87,3 +89,17 @@ def test_time_stays_right_after_both_supervisors_restart_without_agreement(tmp_p
             deployment.start_host(name)
         wait_until(lambda: all(state and len(state.host_errors) == 2 for state in read_states()))
         assert all(abs(time.monotonic() + state.offset - time.time()) < 60 for state in read_states())
+
+
+def test_node_on_a_former_machine_adopts_no_offset_of_its_successor(tmp_path, monkeypatch):
+    async def measure_clock_error(context):
+        with suppress(TimeoutError):
+            await asyncio.wait_for(fetch_clock_state(context), 5.0)
+        return CLUSTER_CLOCK.get_time() - time.time()
+
+    monkeypatch.setattr(CLUSTER_CLOCK, "state", None)
+    with (
+        start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster,
+        patch.object(time, "monotonic", lambda: time.monotonic_ns() / 1e9 + 10 * DAY),
+    ):
+        assert abs(cluster.run(measure_clock_error)) < 60

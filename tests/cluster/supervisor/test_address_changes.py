@@ -1,4 +1,7 @@
+import shutil
+
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.schema import Role
@@ -47,3 +50,20 @@ def test_supervisor_that_does_not_answer_at_the_new_address_runs_no_etcd_member(
         host, refusal = cluster.get_host("c"), "does not answer at"
         wait_until(lambda: any(text in host.read_log("supervisor") for text in (refusal, "has a new identity")))
         assert refusal in host.read_log("supervisor")
+
+
+def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=(Role.ETCD,)) as cluster:
+        former, config, refusal = cluster.get_host("former"), cluster.config, "does not answer at"
+        cluster.get_host("c").stop()
+        shutil.copytree(cluster.get_host("c").path, former.path)
+        cluster.start_host("c")
+        cluster.wait_until_ready()
+        # This ``listen_host`` is equivalent to 0.0.0.0 on another machine.
+        host = replace(config.get_host("c"), listen_host=create_loopback_host("c").hostname)
+        former.directory.write_config(replace(config, hosts=(*config.hosts[:2], host)))
+        cluster.start_host("former")
+        member_log_path = former.directory.log_directory / "etcd-2.log"
+        member_log_path.unlink()
+        wait_until(lambda: refusal in former.read_log("supervisor") or member_log_path.exists())
+        assert refusal in former.read_log("supervisor")

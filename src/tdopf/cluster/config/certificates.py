@@ -75,13 +75,6 @@ def is_certificate_issued_for(directory: ClusterDirectory, hostname: str) -> boo
     return _build_alternative_name(hostname) in _list_alternative_names(certificate)
 
 
-def has_other_hostnames(directory: ClusterDirectory, hostnames: Iterable[str]) -> bool:
-    """Return whether the certificate is valid for more than ``hostnames`` and loopback, as after an address change."""
-    certificate = x509.load_pem_x509_certificate(directory.certificate_path.read_bytes())
-    expected_names = list(map(_build_alternative_name, (*hostnames, *_LOOPBACK_HOSTNAMES)))
-    return any(name not in expected_names for name in _list_alternative_names(certificate))
-
-
 def _list_alternative_names(certificate: x509.Certificate) -> list[x509.GeneralName]:
     return list(certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value)
 

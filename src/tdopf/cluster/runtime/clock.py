@@ -47,6 +47,7 @@ class ClockState(msgspec.Struct, frozen=True):
     host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
     known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
     peer_lead_seconds: float = 0.0  # How far the latest time that an answering host remembers is ahead of ``offset``.
+    sent_at: float | None = None  # On the sender's monotonic clock. Directory version 3 does not send it.
 
     @property
     def has_agreement(self) -> bool:

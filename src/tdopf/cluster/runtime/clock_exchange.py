@@ -67,7 +67,7 @@ class ClockKeeper:
     async def get_state(self) -> ClockState:
         await self._has_state.wait()
         assert self._state is not None
-        return self._state
+        return msgspec.structs.replace(self._state, sent_at=time.monotonic())
 
     async def compare_clocks_periodically(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -97,13 +97,18 @@ class ClockKeeper:
 
 
 async def fetch_clock_state(context: ClusterContext) -> None:
-    """Set ``CLUSTER_CLOCK`` from this host's supervisor, waiting until it answers."""
+    """Set ``CLUSTER_CLOCK`` from this host's supervisor, waiting until it answers.
+
+    The state is relative to the monotonic clock, so that of another machine at this host's address is ignored.
+    """
     while True:
         with suppress(RpcError):
             host = context.config.get_host(context.directory.read_host_name())
-            call = context.rpc.call(host.address, GET_CLOCK_STATE, None, timeout=2 * _TIMEOUT_SECONDS)
-            CLUSTER_CLOCK.state = await call
-            return
+            start_time = time.monotonic()
+            state = await context.rpc.call(host.address, GET_CLOCK_STATE, None, timeout=2 * _TIMEOUT_SECONDS)
+            if state.sent_at is None or start_time <= state.sent_at <= time.monotonic():
+                CLUSTER_CLOCK.state = state
+                return
         await asyncio.sleep(_RETRY_SECONDS)
 
 

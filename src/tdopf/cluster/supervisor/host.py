@@ -4,12 +4,11 @@ import asyncio
 import logging
 import uuid
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
-from tdopf.cluster.config.certificates import has_other_hostnames, is_certificate_issued_for
+from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.recovery import CONFIRM_STOP, START_MEMBER, STOP_MEMBER
@@ -32,9 +31,9 @@ from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
-from tdopf.cluster.transport.method import Method, RefusedError, RpcError
+from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
-from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
 from tdopf.filesystem.durability import remove_durably, write_durably
 
 logger = logging.getLogger(__name__)
@@ -42,6 +41,7 @@ logger = logging.getLogger(__name__)
 _RECONCILE_INTERVAL_SECONDS = 1.0
 _CONFIG_PULL_INTERVAL_SECONDS = 15.0
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
+_IDENTITY_ATTEMPT_COUNT, _IDENTITY_RETRY_SECONDS = 50, 0.05
 # An earlier release calls these without the vote and the checks that protect a majority's data.
 _UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
 
@@ -52,6 +52,7 @@ class Supervisor:
         self._directory = context.directory
         self._host_name = context.directory.read_host_name()
         self._instance_id = uuid.uuid4().hex
+        self._is_replaced = False  # Another supervisor was the last to answer at this host's address.
         self._fork_clients = {roles: ForkClient(context.directory, roles) for roles in FORK_GROUPS}
         self._clock = ClockKeeper(context, self._host_name)
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
@@ -88,6 +89,7 @@ class Supervisor:
                 tasks.create_task(
                     _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
                 )
+                tasks.create_task(_run_periodically(self._probe_own_address, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
         finally:
             # etcd stops last, so that the other nodes can release their leases.
@@ -168,6 +170,10 @@ class Supervisor:
             stop_reasons |= {
                 name: text for name, text in self._get_token_problems().items() if name not in running_names
             }
+            if self._is_replaced:
+                stop_reasons = {
+                    node.name: self._describe_identity_problem(node) for node in config.get_host_nodes(self._host_name)
+                }
             if self._reconciled == (config, stop_reasons):
                 return
             # Any change to a node other than ``draining`` or ``failure_domain`` restarts it.
@@ -199,8 +205,9 @@ class Supervisor:
         state.problem = ""
         while True:
             try:
-                if node.role is Role.ETCD:
+                if node.role in (Role.ETCD, Role.STORAGE):
                     await self._check_host_identity(node)
+                if node.role is Role.ETCD:
                     await self._etcd_members.run_member(node, state)
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))
@@ -209,28 +216,44 @@ class Supervisor:
             await backoff.wait()
 
     async def _check_host_identity(self, node: NodeConfig) -> None:
-        """Raise on a removed host, which would evict the etcd member of a later host with its name.
-
-        After an address change, two machines may have the certificate. The host is the one that answers there.
-        """
-        has_moved = has_other_hostnames(self._directory, self._context.config.list_hostnames(self._host_name))
-        if is_certificate_issued_for(self._directory, node.hostname) and not has_moved:
-            return
-        address = self._context.config.get_host(self._host_name).address
-        with suppress(RpcError):
-            call = self._context.rpc.call(address, messages.GET_INSTANCE_ID, None, timeout=PROBE_TIMEOUT_SECONDS)
-            if await call == self._instance_id:
+        """Raise on a host's former machine, whose replica would vote beside its successor's, or evict it."""
+        for _ in range(_IDENTITY_ATTEMPT_COUNT):
+            if await self._probe_own_address():
                 return
-        raise messages.ClusterError(
-            f"{self._directory.certificate_path} is not valid for {node.hostname}, and this supervisor does not answer "
-            f"at {address}: restart it if the host's address has changed; otherwise this directory is another host's"
+            await asyncio.sleep(_IDENTITY_RETRY_SECONDS)
+        raise messages.ClusterError(self._describe_identity_problem(node))
+
+    async def _probe_own_address(self) -> bool:
+        """Return whether this supervisor answers at the host's address. Two machines may have the host's files."""
+        addresses = [host.address for host in self._context.config.hosts if host.name == self._host_name]
+        replies = await self._context.rpc.gather_replies(
+            addresses, messages.GET_INSTANCE_ID, None, PROBE_TIMEOUT_SECONDS
         )
+        if replies:
+            self._is_replaced = self._instance_id not in replies.values()
+        return self._instance_id in replies.values()
+
+    def _describe_identity_problem(self, node: NodeConfig) -> str:
+        problem = (
+            f"this supervisor does not answer at {self._context.config.get_host(self._host_name).address}: "
+            "restart it if the host's address has changed; otherwise another machine has replaced this one"
+        )
+        if is_certificate_issued_for(self._directory, node.hostname):
+            return problem
+        return f"{self._directory.certificate_path} is not valid for {node.hostname}, and {problem}"
 
     def _get_fork_client(self, role: Role) -> ForkClient:
         return next(client for roles, client in self._fork_clients.items() if role in roles)
 
     async def _run_study_coordinators(self) -> None:
-        await run_study_coordinators(self._context, self._host_name, self._get_fork_client(Role.COORDINATOR))
+        async def wait_for_replacement() -> None:
+            while not self._is_replaced:
+                await asyncio.sleep(_RECONCILE_INTERVAL_SECONDS)
+
+        fork_client = self._get_fork_client(Role.COORDINATOR)
+        await run_until_first_completes(
+            wait_for_replacement(), run_study_coordinators(self._context, self._host_name, fork_client)
+        )
 
     async def _refresh_config(self) -> None:
         await adopt_newest_config(self._context)
@@ -245,7 +268,7 @@ class Supervisor:
         await asyncio.to_thread(rotate_logs, self._directory.log_directory)
 
 
-async def _run_periodically(function: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+async def _run_periodically(function: Callable[[], Awaitable[object]], interval_seconds: float) -> None:
     while True:
         try:
             await function()
