@@ -196,21 +196,27 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
     error, first, fraction = verdict.error, verdict.certificate, iterate.options.significant_error_fraction
     if not isinstance(error, InfeasibleError) or not (limits := error.violations.get("")):
         return error
-    if not 0 < first.balance_penalty < first.limit_penalty / fraction:
+    if not first.balance_penalty > 0:
         return error
-    ratio = fraction**2 * first.balance_penalty / first.limit_penalty
-    with suppress(ConvergenceError, FeederStateLostError):
-        second = _find_certificate(
-            iterate, observe, verdict.dispatch, None, ratio, ignores_feeder_limits=verdict.ignores_feeder_limits
-        )
-        if not second:
-            return ConvergenceError("did not converge: the first run failed, but the limits can hold")
-        # Both parts assume that the next Newton step removes the limits' residuals. Only master_penalty measures them.
-        has_feasible_limits = second.balance_penalty > fraction * second.master_penalty
-        if has_feasible_limits and second.limit_penalty < fraction * second.balance_penalty:
-            corrected = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
-            reason = str(error).replace(limits.description, corrected.description)
-            return InfeasibleError(reason, {**error.violations, "": corrected})
+    # A large imbalance must not hide the limits' part of the smallest listed one. If that search fails, the sum counts.
+    squares = np.square(verdict.imbalances)
+    smallest_share = max(squares[squares >= fraction**2 * squares.max()].min() / squares.sum(), fraction**2)
+    for share in sorted({smallest_share, 1.0}):
+        if fraction * share * first.balance_penalty >= first.limit_penalty:
+            break
+        ratio = fraction**2 * share * first.balance_penalty / first.limit_penalty
+        with suppress(ConvergenceError, FeederStateLostError):
+            second = _find_certificate(
+                iterate, observe, verdict.dispatch, None, ratio, ignores_feeder_limits=verdict.ignores_feeder_limits
+            )
+            if not second:
+                return ConvergenceError("did not converge: the first run failed, but the limits can hold")
+            # Both parts assume that the next step removes the limits' residuals. Only master_penalty measures them.
+            has_feasible_limits = second.balance_penalty > fraction * second.master_penalty
+            if has_feasible_limits and second.limit_penalty < fraction * second.balance_penalty:
+                corrected = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
+                reason = str(error).replace(limits.description, corrected.description)
+                return InfeasibleError(reason, {**error.violations, "": corrected})
     return error
 
 
