@@ -11,8 +11,12 @@ limit. No derivative shows that the load falls across the edge.
 **Fix.** `LoadSide.BAND` confines every such port within 0.003 pu of its band to the band. It is a further choice of `loads_confined`. The last stage
 of a failed solve, `loads_in_band`, applies it to the failing feeders. All scales from 1.44 to 1.53, in steps of 0.01, are now published.
 
-**Cost.** That stage took 14 to 20 iterations where it succeeded, and 16 to 88 where it did not. It follows all other stages, so these cases took up to 360 iterations.
+**A second independent test** had one large load whose power flows are 0.005 pu apart, so the distance now grows with the feeder's excess, up to 0.02 pu.
+With emergency limits its run converged in the lower power flow, and was published as degraded. `loads_confined` now compares such a solution with the band,
+if every feeder with an excess has such a load. With and without emergency limits, that grid now meets its limits up to the engine's last feasible scale, 1.22.
 
-**Limits.** The search remains local: it moves all nearby loads of a feeder together, and none that is farther from its band.
+**Cost.** That stage took 14 to 40 iterations where it succeeded, and up to 88 where it did not. It follows all other stages, so these cases took up to 360 iterations.
+
+**Limits.** The search remains local: it moves all nearby loads of a feeder together, and none that is farther from its band. A result that another feeder degrades anyway is not compared.
 
 **Test.** `tests/solver/test_load_below_its_edge.py`.

@@ -7,6 +7,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
 from testbed.grids import write_grid_directory
+from tests.solver.test_degraded_results import set_limits
 
 CASE = """mpc.version = '2';
 mpc.baseMVA = 100;
@@ -76,3 +77,23 @@ def test_case_is_published_with_either_voltage_minimum(tmp_path, scale, voltage_
     )
     grid, table = read_grid_directory(tmp_path, process_count=1), f"feeder,element,scale\n*,load.*,{scale}\n"
     assert solve_grid(grid, parse_forecast(table.encode(), index_grid(grid)), process_count=1)
+
+
+SINGLE_LOAD_FEEDER = """New Circuit.x basekv=12.47 mvasc3=1e4 mvasc1=1e4
+New Line.l1 bus1=sourcebus bus2=b1 r1=.2 x1=.7 r0=.5 x0=1.5 c1=0 c0=0 length=4 normamps=900
+New Load.town bus1=b1 kv=12.47 kw=3000 pf=0.9 model=4 cvrwatts=.8 cvrvars=3
+Set VoltageBases=[12.47] MaxIterations=100
+CalcVoltageBases
+"""
+
+
+@pytest.mark.parametrize("has_emergency_limits", [False, True])
+@pytest.mark.parametrize("scale", [1.12, 1.17, 1.2])
+def test_large_load_meets_the_normal_limits_inside_its_band(tmp_path, scale, has_emergency_limits):
+    (tmp_path / "case.m").write_text(CASE.replace("1.05 1;", "1 0.95;").replace("1.05 1]", "1.1 0.9]"))
+    (tmp_path / "f.dss").write_text(SINGLE_LOAD_FEEDER)
+    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss"}])
+    grid, table = read_grid_directory(tmp_path, process_count=1), f"feeder,element,scale\n*,load.*,{scale}\n"
+    grid = set_limits(grid) if has_emergency_limits else grid
+    files = solve_grid(grid, parse_forecast(table.encode(), index_grid(grid)), process_count=1)
+    assert "violations.parquet" not in files

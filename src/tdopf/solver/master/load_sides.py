@@ -92,12 +92,45 @@ def solve_with_loads_in_band(iterate: CoupledIterate, options: SolverOptions, ob
 
     Where a jump allows two power flows, a run can stall in the one outside the band although the other is feasible.
     """
-    options = replace(options, iteration_limit=options.search_iteration_limit, restoration_limit=0)
     with suppress(ConvergenceError):
-        follow_central_path(iterate, options, observe, InfeasibilityMonitor(options))
-    sides = np.where(find_feeders_near_band(iterate), LoadSide.BAND, LoadSide.INNER)
+        follow_central_path(iterate, _limit_iterations(options), observe, InfeasibilityMonitor(options))
+    # The failed run's multipliers would trigger a monitor at once.
+    _confine_to_band(iterate, find_feeders_near_band(iterate), options, observe, None)
+
+
+def has_excesses_near_band(iterate: CoupledIterate) -> bool:
+    """Return whether priced limits are exceeded, and only in feeders that have a port for ``LoadSide.BAND``."""
+    port_counts = iterate.replies[iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT]
+    return bool(len(port_counts) and port_counts.all())
+
+
+def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> bool:
+    """Return whether ``LoadSide.BAND`` in the feeders with an excess lowers the cost. If not, restore ``iterate``."""
+    saved = iterate.save_solution()
+    with suppress(ConvergenceError):
+        _confine_to_band(
+            iterate, iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, options, observe, InfeasibilityMonitor(options)
+        )
+        if compute_total_cost(iterate) < compute_total_cost(saved):
+            return True
+    iterate.restore_solution(saved)
+    return False
+
+
+def _confine_to_band(
+    iterate: CoupledIterate,
+    is_selected: BoolArray,
+    options: SolverOptions,
+    observe: Observer | None,
+    monitor: InfeasibilityMonitor | None,
+) -> None:
+    sides = np.where(is_selected, LoadSide.BAND, LoadSide.INNER)
     while True:
         iterate.recenter(max(iterate.barrier, options.rounding_barrier), Action.CONFINE, sides)
-        follow_central_path(iterate, options, observe, InfeasibilityMonitor(options))
+        follow_central_path(iterate, _limit_iterations(options), observe, monitor)
         if not has_loads_on_jumps(iterate):
             return
+
+
+def _limit_iterations(options: SolverOptions) -> SolverOptions:
+    return replace(options, iteration_limit=options.search_iteration_limit, restoration_limit=0)
