@@ -9,7 +9,7 @@
 **Fix.** Each branch records its part of its buses' loads. A forecast's `scale` scales it, and an outage removes it with a warning. A stated `p_mw` or
 `q_mvar` is what the bus serves with that forecast's outages, so nothing is subtracted from it. For screening, the part keeps its share of a stated total.
 
-A source at such a node stops with the branch.
+A source at such a node stops with the branch. The nodes between its disconnector and its breaker count too.
 
 **Failed attempts.** The first version removed the load but kept a source beside it, which a second independent test found. It also dropped 93 MW of the
 CGMES 3 MicroGrid, whose `NL-_Busbar_1` has no `BusbarSection`. A node now counts as a bay only if its bus has one elsewhere.

@@ -6,7 +6,7 @@ from tdopf.formats.bus_branch.costs import list_cost_columns
 from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.grid.tables import FEEDER_COLUMNS
 from tdopf.formats.grid.voltage_levels import list_voltage_level_columns
-from tdopf.formats.tables.reader import parse_table
+from tdopf.formats.tables.reader import Column, ColumnKind, parse_table
 from tdopf.model.errors import InputError
 from tests.formats.powsybl.test_powsybl import RAW_TRANSMISSION, write_grid
 from tests.support.cgmes_files import CgmesModel
@@ -56,3 +56,8 @@ def test_bus_number_row_names_a_bus(tmp_path):
     (tmp_path / "buses.csv").write_text("east,77\nid,bus\n")
     with pytest.raises(InputError, match="is above the header"):
         read_grid_definition(tmp_path)
+
+
+def test_forecast_row_with_an_invalid_cell_is_no_title():
+    columns = [Column("element", required=True), Column("p_mw", ColumnKind.NUMBER), Column("q_mvar", ColumnKind.NUMBER)]
+    check_rows_above_header("element,p_mw,q_mvar", columns, ["bus.1,5,NA"])

@@ -156,3 +156,16 @@ def test_line_outage_disconnects_a_source_with_its_load(tmp_path):
     screener = OutageScreener(OperatingPoint(network, solve_transmission(network).solution))
     lost_mw = [screener.screen_outage(Outage(False, row)).lost_generation_mw for row in (0, 1)]
     assert lost_mw == pytest.approx([0, 15])
+
+
+@pytest.mark.parametrize(("class_name", "expected_mw"), [("Breaker", 300), ("Disconnector", 320)])
+def test_line_outage_reaches_across_a_disconnector_to_the_breaker(tmp_path, class_name, expected_mw):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_line("L2", "A", "B1")
+    for switch_class, node, next_node in (("Disconnector", "B1", "B2"), (class_name, "B2", "B")):
+        model.add_equipment(
+            switch_class, f"SWITCH_{node}", [node, next_node], {"Switch.normalOpen": False}, {"Switch.open": False}
+        )
+        model.add_equipment("EnergyConsumer", f"LOAD_{node}", [node], {}, {"p": 20, "q": 0})
+    network = apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,false\n")
+    assert network.buses.load_mw.sum() == expected_mw

@@ -159,11 +159,12 @@ class BusTable:
         def is_auxiliary(item: CimObject) -> bool:
             return self._archive.get_equipment(item).class_name in class_names
 
-        nodes = {node, *graph.list_spur_nodes(node, is_auxiliary)}
-        others = [item for item in graph.list_node_terminals(nodes) if item is not terminal]
-        if not all(map(is_auxiliary, others)) or any(map(self.is_node_listed, nodes)):
-            return []
-        return sorted(self._archive.get_equipment(item).id for item in others)
+        for bay_nodes in (set(graph.list_nodes_before_breakers(node)), {node}):  # A bay may have no breaker.
+            nodes = bay_nodes.union(*(graph.list_spur_nodes(each, is_auxiliary) for each in bay_nodes))
+            others = [item for item in graph.list_node_terminals(nodes) if item is not terminal]
+            if all(map(is_auxiliary, others)) and not any(map(self.is_node_listed, nodes)):
+                return sorted(self._archive.get_equipment(item).id for item in others)
+        return []
 
     def count_section_terminals(self, terminal: CimObject) -> int:
         return len(self._graph.get_section_terminals(self._graph.get_node(terminal)))

@@ -70,6 +70,14 @@ class SwitchGraph:
         switch_id = terminal.properties["Terminal.ConductingEquipment"]
         return self._traverse(self.get_node(terminal), lambda _, other: other != switch_id and self.is_closed[other])
 
+    def list_nodes_before_breakers(self, node: str) -> Iterator[str]:
+        """Yield the nodes that are reached across closed disconnectors."""
+
+        def can_cross(_: str, switch_id: str) -> bool:
+            return self.is_closed[switch_id] and self._archive.get_object(switch_id).class_name == "Disconnector"
+
+        return self._traverse(node, can_cross)
+
     def list_spur_nodes(self, node: str, is_member: Callable[[CimObject], bool]) -> Iterator[str]:
         """Yield the nodes behind each closed switch at ``node`` that leads only to terminals that ``is_member``."""
 

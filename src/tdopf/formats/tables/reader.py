@@ -224,10 +224,14 @@ def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], s
         row = next(csv.reader([line.decode("utf-8-sig", errors="replace")], delimiter=delimiter, skipinitialspace=True))
         cells = {columns[index]: cell.strip() for index, cell in enumerate(row) if index in columns and cell.strip()}
         values = [cell for column, cell in cells.items() if column.kind is not ColumnKind.TEXT]
-        has_values = len(cells) > 1 and all(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
+        element = next((cell for column, cell in cells.items() if column.name == "element"), "")
+        matches = list(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
+        has_values = len(cells) > 1 and (
+            all(matches) or (any(matches) and "." in element and _ELEMENT_NAME.match(element))
+        )
         if not (has_values and all(column in cells for column in columns.values() if column.required)):
             continue
-        if element := next((cell for column, cell in cells.items() if column.name == "element"), None):
+        if element:
             has_known_name = bool(_ELEMENT_NAME.match(element))
             is_row = has_known_name or bool(_QUALIFIED_NAME.match(element))
         else:
