@@ -318,9 +318,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cgmes-incomplete-steady-state](cgmes-incomplete-steady-state.md),
 [cgmes-numeric-boolean](cgmes-numeric-boolean.md),
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
+[cgmes-outage-keeps-load](cgmes-outage-keeps-load.md),
 [cgmes-outage-keeps-shunts](cgmes-outage-keeps-shunts.md),
 [cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
+[cgmes-single-bus-island](cgmes-single-bus-island.md),
 [cgmes-terminal-limit-exceeded](cgmes-terminal-limit-exceeded.md),
+[cgmes-zero-limits](cgmes-zero-limits.md),
 [circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),
 [circulating-flow-understated](circulating-flow-understated.md),
 [collapsed-feeder-without-verdict](collapsed-feeder-without-verdict.md),
@@ -348,6 +351,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
+[failed-disk-gives-500](failed-disk-gives-500.md),
 [feeder-hides-deficit](feeder-hides-deficit.md),
 [flipped-commit-index-blocks-recovery](flipped-commit-index-blocks-recovery.md),
 [flipped-entry-blocks-recovery](flipped-entry-blocks-recovery.md),
@@ -357,6 +361,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [floating-neutral-not-reproduced](floating-neutral-not-reproduced.md),
 [floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
 [forecast-leaves-capability-curve](forecast-leaves-capability-curve.md),
+[former-machine-keeps-running](former-machine-keeps-running.md),
 [full-disk-keeps-old-configuration](full-disk-keeps-old-configuration.md),
 [full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
 [full-disks-fail-studies](full-disks-fail-studies.md),
@@ -373,23 +378,29 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [interrupted-move-skips-its-checks](interrupted-move-skips-its-checks.md),
 [interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
 [interrupted-resume-revives-token](interrupted-resume-revives-token.md),
+[invalid-row-above-header](invalid-row-above-header.md),
 [island-ramps-up-unlimited](island-ramps-up-unlimited.md),
 [label-sets-etcd-version](label-sets-etcd-version.md),
+[large-deficit-understates-others](large-deficit-understates-others.md),
 [late-study-after-withdrawal](late-study-after-withdrawal.md),
 [late-write-after-partition](late-write-after-partition.md),
 [limit-at-a-der-bound](limit-at-a-der-bound.md),
 [linked-grid-reads-other-files](linked-grid-reads-other-files.md),
 [load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
+[load-stays-outside-its-band](load-stays-outside-its-band.md),
 [lost-correction-before-a-later-loss](lost-correction-before-a-later-loss.md),
 [lost-grid-cannot-be-added](lost-grid-cannot-be-added.md),
 [lost-manifest-shares-a-blob](lost-manifest-shares-a-blob.md),
 [lost-restoration-taken-for-deletion](lost-restoration-taken-for-deletion.md),
 [lost-retention-change-expires-results](lost-retention-change-expires-results.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
+[lowered-voltage-limit-false-verdict](lowered-voltage-limit-false-verdict.md),
 [marginal-feeder-omitted](marginal-feeder-omitted.md),
 [marginal-imbalance-garbles-verdict](marginal-imbalance-garbles-verdict.md),
 [matpower-surplus-names](matpower-surplus-names.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
+[minority-mark-is-confirmed](minority-mark-is-confirmed.md),
+[moved-member-keeps-old-log](moved-member-keeps-old-log.md),
 [moved-member-lacks-predecessor](moved-member-lacks-predecessor.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
 [nonconvex-curve-breaks-ramp](nonconvex-curve-breaks-ramp.md),
@@ -401,6 +412,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [open-delta-false-infeasible](open-delta-false-infeasible.md),
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
+[paused-child-processes](paused-child-processes.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
 [paused-parser-stops-grid](paused-parser-stops-grid.md),
 [piped-correction-refused](piped-correction-refused.md),
@@ -411,6 +423,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
 [refined-direction-not-finite](refined-direction-not-finite.md),
+[reflex-corner-false-verdict](reflex-corner-false-verdict.md),
 [remaining-machine-keeps-its-share](remaining-machine-keeps-its-share.md),
 [renamed-domains-restart-replicas](renamed-domains-restart-replicas.md),
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
@@ -419,6 +432,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
 [results-dearer-than-documented](results-dearer-than-documented.md),
 [resumed-host-ignores-deadlines](resumed-host-ignores-deadlines.md),
+[resumed-log-revives-token](resumed-log-revives-token.md),
 [returning-host-undoes-revocation](returning-host-undoes-revocation.md),
 [reused-feeder-warnings](reused-feeder-warnings.md),
 [rows-above-header-dropped](rows-above-header-dropped.md),
@@ -429,6 +443,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
 [stable-wye-load-refused](stable-wye-load-refused.md),
+[status-ignores-silent-supervisor](status-ignores-silent-supervisor.md),
 [steady-download-disconnected](steady-download-disconnected.md),
 [stopped-cluster-accepts-every-move](stopped-cluster-accepts-every-move.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
@@ -443,6 +458,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [suspended-host-keeps-cached-marks](suspended-host-keeps-cached-marks.md),
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [suspended-host-serves-expired-results](suspended-host-serves-expired-results.md),
+[terminal-limit-caps-curve](terminal-limit-caps-curve.md),
+[torn-audit-line](torn-audit-line.md),
 [unconfirmed-clock-sets-stale](unconfirmed-clock-sets-stale.md),
 [unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
 [unit-and-curve-constraints](unit-and-curve-constraints.md),

@@ -33,6 +33,18 @@ The idle cluster used more CPU time in each run. That figure is extrapolated fro
 
 The [changelog](../CHANGELOG.md) gives each fix's own cost. [Batches](batch-studies-start-cold.md) now start cold, which this job does not measure.
 
+## With loads confined to one side of their jumps
+
+The same as-found command, after [that fix](load-between-sides-of-a-jump.md). All 27 forecasts of each commit were published.
+
+| Each run | 09ab128 | cb489e6 |
+|---|---|---|
+| Warm latency: p50, s | 3.8, 3.9, 3.9 | 6.9, 7.1, 7.3 |
+| Warm latency: maximum, s | 5.6, 5.3, 5.6 | 22.8, 22.9, 23.0 |
+| Warm iterations: p50; maximum | 20; 29 | 46; 167 |
+| Cold latency, s | 13.1, 10.3, 10.3 | 30.9, 29.1, 30.0 |
+| Core-seconds per warm interval | 93, 100, 98 | 169, 175, 182 |
+
 ## With a machine lost
 
 `python -m benchmarks.faults --faults machine-lost leader-machine-lost --repeats 2 --seed 28101`, at full scale with 200 readers, in three alternating

@@ -10,6 +10,6 @@
 | `test_study_sessions.py` | The batch's case was dropped | Restored, with a cold start as its expected origin |
 | `test_initial_state.py` | Reordered generators without names were dropped | Restored. The file equals one with exchanged offers, so the test expects the refusal, and the old outputs with measurements |
 | `testbed/history/local_audit.py` | Every `grid add` was repeated after a 503 | Only one during a fault is |
-| `test_disk_space.py` | It waits for health before it runs `tdopf health` | Kept. 09ab128 also reports a new grid's missing standbys, so the test had a race; its assertions are the same |
-| `test_backup.py` | Three more prefixes need no backup | Kept. They hold the start of a collection, the times of the last writes, and the cluster's tokens, which a backup must not contain |
+| `test_disk_space.py` | It waits for health before it runs `tdopf health` | Kept. 09ab128 also reports a new grid's missing standbys, so the test had a race; its assertions are the same. Two other tests now simulate a fuller disk |
+| `test_backup.py` | Four more prefixes need no backup | Kept. They hold the start of a collection, the times of the last writes, the ID of etcd's history, and the cluster's tokens, which a backup must not contain |
 | `simulated_cluster.py` | The scheduler's CPU accounting is a stub | Kept. It reads real clocks, which made a simulation in virtual time depend on the machine's load |
