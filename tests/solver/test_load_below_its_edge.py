@@ -88,11 +88,13 @@ CalcVoltageBases
 
 
 @pytest.mark.parametrize("has_emergency_limits", [False, True])
-@pytest.mark.parametrize("scale", [1.12, 1.17, 1.2])
-def test_large_load_meets_the_normal_limits_inside_its_band(tmp_path, scale, has_emergency_limits):
+@pytest.mark.parametrize(("scale", "voltage_min_pu"), [(1.12, 0.95), (1.17, 0.95), (1.2, 0.95), (1.21, 0.946)])
+def test_large_load_meets_the_normal_limits_inside_its_band(tmp_path, scale, voltage_min_pu, has_emergency_limits):
     (tmp_path / "case.m").write_text(CASE.replace("1.05 1;", "1 0.95;").replace("1.05 1]", "1.1 0.9]"))
     (tmp_path / "f.dss").write_text(SINGLE_LOAD_FEEDER)
-    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss"}])
+    write_grid_directory(
+        tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss"}], voltage_min_pu=voltage_min_pu
+    )
     grid, table = read_grid_directory(tmp_path, process_count=1), f"feeder,element,scale\n*,load.*,{scale}\n"
     grid = set_limits(grid) if has_emergency_limits else grid
     files = solve_grid(grid, parse_forecast(table.encode(), index_grid(grid)), process_count=1)
