@@ -13,6 +13,7 @@ A source at such a node stops with the branch. The nodes between its disconnecto
 
 **Failed attempts.** The first version removed the load but kept a source beside it, which a second independent test found. It also dropped 93 MW of the
 CGMES 3 MicroGrid, whose `NL-_Busbar_1` has no `BusbarSection`. A node now counts as a bay only if its bus has one elsewhere.
+That test also found that screening gave a disconnected load a share of a stated total, and reported a consuming equivalent as negative lost generation.
 
 **Rejected.** Counting a radial load as its transformer's would turn the documented refusal of an island without a generator into a warning.
 
@@ -21,4 +22,4 @@ within 3e-5 pu in 62 outages; the checker had left a generator with Q limits of 
 
 **Cost.** A stored model needs `grid add`.
 
-**Test.** `tests/formats/powsybl/test_cgmes_line_reactors.py`.
+**Test.** `tests/formats/powsybl/test_cgmes_line_reactors.py` and `test_cgmes_lost_load.py`.

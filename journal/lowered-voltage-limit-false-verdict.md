@@ -9,9 +9,14 @@
 **Fix.** Such a failed case is solved again with the model's voltage limits and ranges at those buses. A result that needs the wider ranges is checked,
 exported and screened with both. So lowering a limit loses no case that the model's limits admit.
 
+A second independent test found a case that needs the lower voltage at one device and the wider range at another. If both solves fail, a relaxation
+with the low limits and the wide ranges now selects the buses to restore, and a last solve uses those.
+
 **Not built.** A constraint between Q and the solved voltage would be exact. It needs a new kind of row in the condensed Newton system, and its own prices.
 
-**Cost.** A second solve after a failure. A case that the narrow ranges admit keeps them, and can cost more or be degraded. One that needs
-the lower voltage at one device and the wider range at another stays `infeasible`.
+**Cost.** Up to three more solves after a failure. A case that the narrow ranges admit keeps them, and can cost more or be degraded.
+
+**Open.** A case stays `infeasible` if one device needs both a voltage below the model's limit and more Q than it has at the forecast's limit.
+`tests/formats/raw/test_two_compensators.py` has its expected failure.
 
 **Test.** `tests/formats/raw/test_converter_relaxed_voltage.py`.

@@ -11,24 +11,27 @@ _ROUNDING_TOLERANCE_MVA = 1e-9
 
 
 def scale_branch_loads(
-    own: TransmissionNetwork, network: TransmissionNetwork, scale: FloatArray | None
+    own: TransmissionNetwork, network: TransmissionNetwork, columns: dict[str, FloatArray]
 ) -> TransmissionNetwork:
-    """Fit ``bus_load_mva`` to the forecast's ``network``. ``scale`` starts with the buses, and is NaN where not given.
+    """Fit ``bus_load_mva`` to the forecast's ``network``. Its ``columns`` start with the buses.
 
-    Without a scale, each part takes its share of the change in its bus's load since the model ``own``.
+    Without a scale, each connected part takes its share of the change in its bus's load since the model ``own``.
     """
     branches = network.branches
     if (load_mva := branches.bus_load_mva) is None:
         return network
     ends = np.column_stack([branches.from_index, branches.to_index])
+    is_opened = own.branches.in_service & ~branches.in_service
 
-    def compute_change(part: FloatArray, own_total: FloatArray, total: FloatArray) -> FloatArray:
+    def compute_change(part: FloatArray, own_total: FloatArray, name: str) -> FloatArray:
+        total = columns[name][: len(own_total)] if name in columns else np.full(len(own_total), np.nan)
+        own_total = own_total - np.bincount(ends[is_opened].ravel(), part[is_opened].ravel(), len(total))
         share = np.divide(part, own_total[ends], out=np.zeros(ends.shape), where=own_total[ends] != 0)
-        return share.clip(0, 1) * (total - own_total)[ends]
+        return share.clip(0, 1) * ~is_opened[:, None] * np.nan_to_num(total - own_total)[ends]
 
-    scaled_mva = load_mva + compute_change(load_mva.real, own.buses.load_mw, network.buses.load_mw)
-    scaled_mva += 1j * compute_change(load_mva.imag, own.buses.load_mvar, network.buses.load_mvar)
-    if scale is not None:
+    scaled_mva = load_mva + compute_change(load_mva.real, own.buses.load_mw, "p_mw")
+    scaled_mva += 1j * compute_change(load_mva.imag, own.buses.load_mvar, "q_mvar")
+    if (scale := columns.get("scale")) is not None:
         scaled_mva = np.where(np.isnan(scale[ends]), scaled_mva, scale[ends] * load_mva)
     return replace(network, branches=replace(branches, bus_load_mva=scaled_mva))
 

@@ -45,14 +45,18 @@ def apply_converter_current_limits(network: TransmissionNetwork) -> tuple[Transm
     return replace(network, buses=replace(buses, voltage_min_pu=lowest_pu), dc_lines=lines), warnings
 
 
-def restore_converter_ranges(model: TransmissionNetwork, network: TransmissionNetwork) -> TransmissionNetwork | None:
+def restore_converter_ranges(
+    model: TransmissionNetwork, network: TransmissionNetwork, voltage_pu: FloatArray | float = np.inf
+) -> TransmissionNetwork | None:
     """Return ``network`` with the ``voltage_min_pu`` and ranges of Q of ``model`` wherever a lower one narrowed them.
 
     Any solution of it meets the forecast's voltage limits and the current limits. Return None if no range was narrowed.
+    A bus whose ``voltage_pu`` is below the limit of ``model`` is unchanged.
     """
     buses, generators, lines = network.buses, network.generators, network.dc_lines
     lowest_pu = model.buses.voltage_min_pu
     is_lowered = (buses.voltage_min_pu < lowest_pu) & (lowest_pu <= buses.voltage_max_pu)
+    is_lowered &= voltage_pu >= lowest_pu - _RANGE_TOLERANCE_PU
     is_restored = np.zeros_like(is_lowered)
     if generators.q_voltage_exponent is not None:
         is_selected = generators.in_service & (generators.q_voltage_exponent > 0) & is_lowered[generators.bus_index]
@@ -75,10 +79,17 @@ def select_solved_network(
     """Return the network of ``restore_converter_ranges`` if ``solution`` needs its ranges of Q, or else ``network``."""
     if (restored := restore_converter_ranges(model, network)) is None:
         return network
+    for candidate in (network, restore_converter_ranges(model, network, solution.voltage_pu)):
+        if candidate and not _exceeds_reactive_ranges(candidate, solution):
+            return candidate
+    return restored
+
+
+def _exceeds_reactive_ranges(network: TransmissionNetwork, solution: TransmissionSolution) -> bool:
     excess_mvar = _compute_reactive_excess(network.generators, solution.generator_q_mvar)
     if network.dc_lines is not None and solution.dc_line_power is not None:
         excess_mvar = max(excess_mvar, _compute_reactive_excess(network.dc_lines, solution.dc_line_power[:, 2:]))
-    return restored if excess_mvar > _RANGE_TOLERANCE_PU * network.base_mva else network
+    return excess_mvar > _RANGE_TOLERANCE_PU * network.base_mva
 
 
 def _copy_reactive_ranges(source: _Elements, target: _Elements, is_selected: BoolArray) -> _Elements:

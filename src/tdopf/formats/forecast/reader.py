@@ -203,7 +203,7 @@ def _override_network(
 ) -> TransmissionNetwork:
     problems = ProblemList(source)
     network = apply_shared_limits(apply_transmission_overrides(own, values))
-    network = scale_branch_loads(own, network, values.get("scale"))
+    network = scale_branch_loads(own, network, values)
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
     generators, curve_warnings = limit_to_capability_curves(own.generators, generators, problems)
