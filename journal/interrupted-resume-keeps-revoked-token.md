@@ -15,7 +15,7 @@ A gateway now also asks a majority of the etcd members' hosts before it trusts i
 
 The first test also showed that a node that was stopped during its start lost the reason for its stop. It keeps that now.
 
-**Cost.** A host that is down when the files are removed needs one more `resume`.
+**Cost.** A host that is down when the files are removed [removes its own](resumed-log-revives-token.md) a minute after its start.
 
 **Test.** `test_interrupted_resume_admits_no_saved_token_and_its_repetition_replaces_them` in `tests/cluster/backup/test_backup_outages.py`,
 and `tests/cluster/backup/test_absent_gateway.py`.

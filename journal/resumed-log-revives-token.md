@@ -16,6 +16,9 @@
   Until then they are valid: every disk is as at the first start, so nothing can tell.
 - A generated token with one flipped bit in `tokens.json` is no edit.
 
+A second independent test cut a host off before the command's end. Its gateway then refused every token while `/readyz` gave 200. That now gives 503, and
+a host removes a record that is a minute old once a majority of the etcd members' hosts lacks it.
+
 **Rejected.** Stopping the gateways during the replacement, as a rebuild did. Their memory may hold the only copy of a lost mark, so they now keep running and answer 503.
 
 **Cost.** After a loss without that evidence, clients need new tokens, unless the operator passes `--keep-tokens`. The command waits up to 5 s for

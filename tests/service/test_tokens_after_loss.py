@@ -7,6 +7,7 @@ import pytest
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.recovery_plan import Assurance
+from tdopf.cluster.runtime.token_replacement import SET_TOKEN_REPLACEMENT
 from tdopf.cluster.supervisor import operations
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
@@ -111,3 +112,15 @@ def test_majority_of_empty_storage_nodes_confirms_no_token_before_or_during_a_re
 def test_resume_replaces_the_initial_tokens_of_a_cluster_without_grids(deployment):
     run_tdopf("cluster", "resume", "--accept-data-loss", "--data-dir", deployment.path)
     wait_until(lambda: list_saved_token_statuses(deployment) == [401, 401])
+
+
+def test_gateway_that_missed_the_end_of_a_resume_is_unready_and_recovers(deployment):
+    host = deployment.get_host(deployment.config.get_node("gateway-0").host)
+    deployment.run(
+        lambda context: context.rpc.call(
+            context.config.get_host(host.directory.read_host_name()).address, SET_TOKEN_REPLACEMENT, True, timeout=30
+        )
+    )
+    with open_http(deployment, deployment.tokens.read) as session:
+        assert session.get("/readyz").status_code == session.get("/v1/grids").status_code == 503
+    wait_until(lambda: list_saved_token_statuses(deployment) == [200, 200], timeout=180)

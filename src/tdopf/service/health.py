@@ -19,6 +19,7 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import NodeStatus
+from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.model.case_status import CaseStatus
 from tdopf.service.errors import UNAVAILABLE_ERRORS
@@ -39,6 +40,8 @@ class HealthProbe:
         self.find_readiness_problem = alru_cache(maxsize=1, ttl=0.25)(self._find_readiness_problem)
 
     async def _find_readiness_problem(self) -> str | None:
+        if self._context.directory.has_token_replacement_record():
+            return TOKEN_REPLACEMENT_PROBLEM
         try:
             await asyncio.gather(self._catalog.store.read_all_grids(), self._catalog.store.get_marks())
         except UNAVAILABLE_ERRORS:

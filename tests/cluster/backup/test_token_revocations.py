@@ -22,7 +22,8 @@ def test_restoration_with_the_saved_secrets_keeps_a_token_revoked(tmp_path):
             cluster.erase_disk(name)
         cluster.run(lambda context: context.etcd.transact([], [Delete(keys.TOKENS, get_prefix_end(keys.TOKENS))]))
         cluster.start_node("gateway-0")
-        assert read_status(cluster.tokens.read) == 200
+        assert read_status(cluster.tokens.submit) == 200
+        wait_until(lambda: read_status(cluster.tokens.read) == 503)  # The storage nodes still record its revocation.
 
         assert run_tdopf("cluster", "restore", *arguments, "--snapshot", 1, "--json")["revoked_token_scopes"] == [
             "read"

@@ -1,6 +1,7 @@
 """Recoveries from logs that are missing, unusable or behind, and the return of the members that they left out."""
 
 import shlex
+import time
 from contextlib import suppress
 
 import pytest
@@ -99,15 +100,19 @@ def test_stopped_member_does_not_resume_a_log_whose_loss_the_operator_has_accept
     with start_cluster(tmp_path, roles=["etcd"]) as cluster:
         wait_until_marked(cluster)
         cluster.stop_node("etcd-0")
-        put_value(cluster, b"lost")
         # Nothing follows the write, so its commit may be recorded only in the database.
         data_directory = cluster.directory.get_node_directory("etcd-2") / "data"
-        wait_until(
-            lambda: (
+
+        def write_last_entry():
+            """A later entry that changes nothing leaves the stored index behind, so the write is repeated."""
+            put_value(cluster, b"lost")
+            time.sleep(1)
+            return (
                 read_applied_index(data_directory) == read_log_state(data_directory).position.log_index
                 and b"lost" in get_database_path(data_directory).read_bytes()
             )
-        )
+
+        wait_until(write_last_entry)
         for name in ("etcd-1", "etcd-2"):
             cluster.stop_node(name)
         cluster.erase_disk("etcd-1")

@@ -178,7 +178,7 @@ def test_stopped_member_serves_reads_without_space_on_disk_or_in_memory(small_di
         wait_until(lambda: read_replica(cluster, "etcd-0") == b"saved")
         cluster.stop_node("etcd-0")
         monkeypatch.setattr(isolated, "get_scratch_directory", lambda _: small_disk)
-        monkeypatch.setattr(isolated, "_MEMORY_DIRECTORY", small_disk)
+        monkeypatch.setattr(isolated, "MEMORY_DIRECTORY", small_disk)
         assert b"saved" in cluster.run(read_copy)
 
 

@@ -16,6 +16,8 @@ TOKEN_REPLACEMENT_PROBLEM = "the saved tokens may have been revoked; run `tdopf 
 
 _READ_TIMEOUT_SECONDS = 2.0
 _UPDATE_TIMEOUT_SECONDS = 30.0
+# A younger record may be on a minority only because the other hosts are still writing theirs.
+MIN_OBSOLETE_AGE_SECONDS = 2 * _UPDATE_TIMEOUT_SECONDS
 
 
 async def is_token_replacement_pending(context: ClusterContext) -> bool:

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import time
 import uuid
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.etcd.recovery import CONFIRM_STOP, START_MEMBER, STOP_MEMBER
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, ClockKeeper
 from tdopf.cluster.runtime.context import ClusterContext
@@ -19,8 +22,10 @@ from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
 from tdopf.cluster.runtime.token_replacement import (
     GET_TOKEN_REPLACEMENT,
+    MIN_OBSOLETE_AGE_SECONDS,
     SET_TOKEN_REPLACEMENT,
     TOKEN_REPLACEMENT_PROBLEM,
+    is_etcd_awaiting_token_replacement,
     is_token_replacement_pending,
 )
 from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, RECORD_UPGRADE, confirm_upgrade
@@ -61,6 +66,7 @@ class Supervisor:
         self._stopped_names: frozenset[str] = frozenset()
         self._reconciled: tuple[ClusterConfig, dict[str, str]] | None = None
         self._reconcile_lock = asyncio.Lock()
+        self._token_record_time = time.monotonic()  # Not before the last write of the token replacement record.
 
     async def run(self) -> None:
         """Supervise until cancelled, then stop every node."""
@@ -90,6 +96,7 @@ class Supervisor:
                     _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
                 )
                 tasks.create_task(_run_periodically(self._probe_own_address, _RECONCILE_INTERVAL_SECONDS))
+                tasks.create_task(_run_periodically(self._remove_obsolete_token_record, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
         finally:
             # etcd stops last, so that the other nodes can release their leases.
@@ -142,9 +149,19 @@ class Supervisor:
         return self._reconcile_nodes()
 
     def _set_token_replacement(self, is_pending: bool) -> Awaitable[None]:
+        self._token_record_time = time.monotonic()
         with self._directory.release_config_space():
             (write_durably if is_pending else remove_durably)(self._directory.token_replacement_path)
         return self._reconcile_nodes()
+
+    async def _remove_obsolete_token_record(self) -> None:
+        """Catch up with a ``resume`` that has removed the record from a majority, but did not reach this host."""
+        record_time = self._token_record_time
+        if time.monotonic() - record_time > MIN_OBSOLETE_AGE_SECONDS and self._directory.has_token_replacement_record():
+            with suppress(EtcdUnavailableError):
+                is_obsolete = not await is_etcd_awaiting_token_replacement(self._context)
+                if is_obsolete and record_time == self._token_record_time:
+                    await self._set_token_replacement(False)
 
     async def _set_certificate(self, pem: bytes) -> None:
         """Restart the gateways, which read the file once. etcd reads it for each connection."""
