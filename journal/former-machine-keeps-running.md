@@ -11,8 +11,11 @@ answered at the host's address to its own monotonic clock.
 **Fix.** A replica starts only after its supervisor has answered at the host's address. The supervisor repeats that probe every second, and stops all nodes
 if another answers. A clock state carries the sender's monotonic time, and a node ignores it unless that lies within its own call.
 
-**Limit.** A former machine that never stopped keeps running until it reaches its successor.
+A second independent test changed a DNS name, which the probe's established connection did not follow. Each probe now opens its own.
 
-**Cost.** One local call a second.
+**Limit.** A former machine that never stopped keeps running until it reaches its successor. It never does if it still has the host's IP address itself, or
+its own `/etc/hosts` maps the name to it. Untried: asking the other hosts which supervisor they reach.
 
-**Tests.** The last in `tests/cluster/supervisor/test_address_changes.py` and in `tests/cluster/runtime/test_clock_faults.py`.
+**Cost.** One local TLS connection a second.
+
+**Tests.** `tests/cluster/supervisor/test_identity_probe.py`, and the last in `tests/cluster/supervisor/test_address_changes.py` and in `tests/cluster/runtime/test_clock_faults.py`.

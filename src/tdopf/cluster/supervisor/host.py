@@ -5,7 +5,7 @@ import logging
 import time
 import uuid
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -36,6 +36,7 @@ from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
+from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
@@ -57,6 +58,7 @@ class Supervisor:
         self._directory = context.directory
         self._host_name = context.directory.read_host_name()
         self._instance_id = uuid.uuid4().hex
+        self._probe_tls_context = context.directory.create_tls_context(server_side=False)
         self._is_replaced = False  # Another supervisor was the last to answer at this host's address.
         self._fork_clients = {roles: ForkClient(context.directory, roles) for roles in FORK_GROUPS}
         self._clock = ClockKeeper(context, self._host_name)
@@ -243,9 +245,9 @@ class Supervisor:
     async def _probe_own_address(self) -> bool:
         """Return whether this supervisor answers at the host's address. Two machines may have the host's files."""
         addresses = [host.address for host in self._context.config.hosts if host.name == self._host_name]
-        replies = await self._context.rpc.gather_replies(
-            addresses, messages.GET_INSTANCE_ID, None, PROBE_TIMEOUT_SECONDS
-        )
+        # An established connection would not follow a change of a DNS record or of a NAT rule.
+        with closing(RpcClient(self._probe_tls_context)) as rpc:
+            replies = await rpc.gather_replies(addresses, messages.GET_INSTANCE_ID, None, PROBE_TIMEOUT_SECONDS)
         if replies:
             self._is_replaced = self._instance_id not in replies.values()
         return self._instance_id in replies.values()
