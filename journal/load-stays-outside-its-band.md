@@ -13,10 +13,11 @@ of a failed solve, `loads_in_band`, applies it to the failing feeders. All scale
 
 **A second independent test** had one large load whose power flows are 0.005 pu apart, so the distance now grows with the feeder's excess, up to 0.02 pu.
 With emergency limits its run converged in the lower power flow, and was published as degraded. `loads_confined` now compares such a solution with the band,
-if every feeder with an excess has such a load. With and without emergency limits, that grid now meets its limits up to the engine's last feasible scale, 1.22.
+if a feeder with an excess has such a load. With and without emergency limits, that grid now meets its limits up to the engine's last feasible scale, 1.22.
+Its unbalanced feeder cycled across the edge and failed just inside the band, so ports within a tenth of the distance on that side count too.
 
 **Cost.** That stage took 14 to 40 iterations where it succeeded, and up to 88 where it did not. It follows all other stages, so these cases took up to 360 iterations.
 
-**Limits.** The search remains local: it moves all nearby loads of a feeder together, and none that is farther from its band. A result that another feeder degrades anyway is not compared.
+**Limits.** The search remains local: it moves all nearby loads of a feeder together, and none that is farther from its band. All feeders concerned move together too, so one that cannot reach its band rejects the attempt.
 
-**Test.** `tests/solver/test_load_below_its_edge.py`.
+**Test.** `tests/solver/test_load_below_its_edge.py` and `tests/solver/test_unbalanced_load_below_its_edge.py`.

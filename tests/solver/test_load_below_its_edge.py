@@ -4,6 +4,7 @@ import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
 from testbed.grids import write_grid_directory
@@ -99,3 +100,18 @@ def test_large_load_meets_the_normal_limits_inside_its_band(tmp_path, scale, vol
     grid = set_limits(grid) if has_emergency_limits else grid
     files = solve_grid(grid, parse_forecast(table.encode(), index_grid(grid)), process_count=1)
     assert "violations.parquet" not in files
+
+
+@pytest.mark.parametrize("third_scale", [0.5, 1.3])
+def test_feeder_meets_its_limits_beside_others_that_cannot(tmp_path, third_scale):
+    """Feeder g is overloaded. At a scale of 1.3, the load of feeder h cannot reach its band."""
+    (tmp_path / "case.m").write_text(CASE.replace("1.05 1;", "1 0.95;").replace("1.05 1]", "1.1 0.9]"))
+    (tmp_path / "f.dss").write_text(SINGLE_LOAD_FEEDER)
+    (tmp_path / "g.dss").write_text(SINGLE_LOAD_FEEDER.replace("length=4 normamps=900", "length=0.5 normamps=200"))
+    rows = [("f", 1, "f.dss"), ("g", 2, "g.dss"), ("h", 2, "f.dss")]
+    write_grid_directory(tmp_path, "case.m", [{"feeder": name, "bus": bus, "model": path} for name, bus, path in rows])
+    grid = set_limits(read_grid_directory(tmp_path, process_count=1))
+    for scale in (1.14, 1.16, 1.2):
+        table = f"feeder,element,scale\nf,load.*,{scale}\ng,load.*,1.5\nh,load.*,{third_scale}\n"
+        files = solve_grid(grid, parse_forecast(table.encode(), index_grid(grid)), process_count=1)
+        assert "f" not in decode_table(files["violations.parquet"])["feeder"].to_pylist()

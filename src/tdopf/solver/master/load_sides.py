@@ -99,9 +99,9 @@ def solve_with_loads_in_band(iterate: CoupledIterate, options: SolverOptions, ob
 
 
 def has_excesses_near_band(iterate: CoupledIterate) -> bool:
-    """Return whether priced limits are exceeded, and only in feeders that have a port for ``LoadSide.BAND``."""
+    """Return whether a feeder that exceeds priced limits has a port for ``LoadSide.BAND``."""
     port_counts = iterate.replies[iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT]
-    return bool(len(port_counts) and port_counts.all())
+    return bool(port_counts.any())
 
 
 def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> bool:

@@ -21,6 +21,7 @@ from tdopf.solver.linalg.packing import PackedArrays
 
 _ON_EDGE_PU = 1e-6  # The accuracy of a published voltage. The exact power flow of a nearer port may be on either side.
 _BOUND_MARGIN_PU = 2 * _ON_EDGE_PU
+_INSIDE_FRACTION = 0.1  # Of ``band_distance_pu``. A run that cycles across an edge can fail just inside the band.
 
 
 @compile_kernel
@@ -52,7 +53,8 @@ def list_ports_on_jumps(arrays: PackedArrays, candidates: IndexArray, band_dista
             is_unreachable = edge <= (get_edge(shapes, load["shape"], BELOW_VLOW) if below else 0.0)
             is_misplaced = side < below + 1 if u > edge else side > below
             is_on_edge = is_misplaced or abs(u - edge) < _ON_EDGE_PU
-            is_near_band = 0 < (edge - u if below < IN_BAND else u - edge) < band_distance_pu
+            distance = edge - u if below < IN_BAND else u - edge
+            is_near_band = -_INSIDE_FRACTION * band_distance_pu < distance < band_distance_pu
             if is_unreachable or not (is_on_edge or is_near_band):
                 continue
             jump = compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)[0]
