@@ -14,7 +14,7 @@ if another answers. A clock state carries the sender's monotonic time, and a nod
 A second independent test changed a DNS name, which the probe's established connection did not follow. Each probe now opens its own.
 
 **Limit.** A former machine that never stopped keeps running until it reaches its successor. It never does if it still has the host's IP address itself, or
-its own `/etc/hosts` maps the name to it. Untried: asking the other hosts which supervisor they reach.
+its own `/etc/hosts` maps the name to it. That has a strict expected failure. Untried: asking the other hosts which supervisor they reach.
 
 **Cost.** One local TLS connection a second.
 

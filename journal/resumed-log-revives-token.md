@@ -17,7 +17,8 @@
 - A generated token with one flipped bit in `tokens.json` is no edit.
 
 A second independent test cut a host off before the command's end. Its gateway then refused every token while `/readyz` gave 200. That now gives 503, and
-a host removes a record that is a minute old once a majority of the etcd members' hosts lacks it.
+a host removes a record that is a minute old once a majority of the etcd members' hosts lacks it. By that test's reading, storage nodes that had lost marks
+were verified during an interrupted command, and could confirm a token to a gateway that had missed it. They now wait for its end.
 
 **Rejected.** Stopping the gateways during the replacement, as a rebuild did. Their memory may hold the only copy of a lost mark, so they now keep running and answer 503.
 

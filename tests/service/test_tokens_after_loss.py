@@ -5,9 +5,11 @@ from unittest.mock import patch
 import pytest
 
 from tdopf.client import Client
+from tdopf.cluster.catalog.evidence import read_current_marks
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.cluster.runtime.token_replacement import SET_TOKEN_REPLACEMENT
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor import operations
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
@@ -105,6 +107,9 @@ def test_majority_of_empty_storage_nodes_confirms_no_token_before_or_during_a_re
     with interruption, pytest.raises(InterruptedError):
         deployment.run(partial(operations.resume_cluster, assurance=Assurance.LOSS_IS_ACCEPTED))
     assert list_saved_token_statuses(deployment) == [503, 503]
+    time.sleep(2)  # A storage node looks for an etcd quorum every 0.1 s.
+    with pytest.raises(StorageUnavailableError):
+        deployment.run(read_current_marks)
     run_tdopf("cluster", "resume", "--data-dir", deployment.path)
     assert list_saved_token_statuses(deployment) == [401, 401]
 

@@ -9,6 +9,7 @@ from tdopf.cluster.supervisor.operations import apply_edited_config
 from tdopf.model.errors import InputError
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import create_loopback_host, start_deployment
+from tests.support.known_failures import mark_known_failure
 
 
 def change_address(cluster, host_name):
@@ -52,7 +53,10 @@ def test_supervisor_that_does_not_answer_at_the_new_address_runs_no_etcd_member(
         assert refusal in host.read_log("supervisor")
 
 
-def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path):
+@pytest.mark.parametrize(
+    "resolves_to_itself", [False, pytest.param(True, marks=mark_known_failure("the probe reaches its own supervisor"))]
+)
+def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path, resolves_to_itself):
     with start_deployment(tmp_path, "abc", workers_per_host=0, roles=(Role.ETCD,)) as cluster:
         former, config, refusal = cluster.get_host("former"), cluster.config, "does not answer at"
         cluster.get_host("c").stop()
@@ -61,6 +65,8 @@ def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path):
         cluster.wait_until_ready()
         # This ``listen_host`` is equivalent to 0.0.0.0 on another machine.
         host = replace(config.get_host("c"), listen_host=create_loopback_host("c").hostname)
+        if resolves_to_itself:  # As by its own /etc/hosts.
+            host = replace(host, hostname=host.listen_host)
         former.directory.write_config(replace(config, hosts=(*config.hosts[:2], host)))
         cluster.start_host("former")
         member_log_path = former.directory.log_directory / "etcd-2.log"

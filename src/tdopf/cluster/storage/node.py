@@ -149,6 +149,8 @@ async def run_storage(context: NodeContext) -> None:
         return [node.address for node in nodes if node.name != context.node.name]
 
     async def has_etcd_quorum() -> bool:
+        if context.directory.has_token_replacement_record():  # That quorum is no authority yet.
+            return False
         return any((await context.get_node_statuses(context.config.get_nodes(Role.ETCD))).values())
 
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
