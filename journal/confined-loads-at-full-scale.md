@@ -7,7 +7,7 @@ busy machine, so only iterations count. The runs used commits from 104caf3 to 9a
 |---|---|---|---|
 | Real | 31103 | 10:00-10:45 (9a5d164), 11:30-13:55 | 40 of 40 |
 | Real | 31104 | 11:00-11:15, 16:00-20:55 | 64 of 64 |
-| Real | 31104 | 18:30-18:55, started cold | 0 of 6: `infeasible` by feeder voltages |
+| Real | 31104 | 18:30-18:55, started cold | 0 of 6: `infeasible` by feeder voltages, as in 09ab128 |
 | As-found | 31101 | 11:30-13:05, 13:15-14:10, 18:45-19:15, and 18:45-19:25 (9a5d164) | 48 of 48 |
 | As-found | 31102 | 18:30-19:35 | 12 of 14; 09ab128 publishes the first 9 |
 | As-found | 31102 | 19:15-19:40, started cold | 6 of 6 |
