@@ -339,6 +339,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [configuration-command-gaps](configuration-command-gaps.md),
 [confined-load-exceeds-limit](confined-load-exceeds-limit.md),
 [confined-load-ignores-devices](confined-load-ignores-devices.md),
+[confined-loads-at-full-scale](confined-loads-at-full-scale.md),
 [continuation-after-like](continuation-after-like.md),
 [cut-link-refuses-absent-keys](cut-link-refuses-absent-keys.md),
 [cut-link-refuses-requests](cut-link-refuses-requests.md),
@@ -438,6 +439,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [rows-above-header-dropped](rows-above-header-dropped.md),
 [screening-counts-reserve-twice](screening-counts-reserve-twice.md),
 [screening-extrapolates-curve](screening-extrapolates-curve.md),
+[screening-uses-restored-voltage-limit](screening-uses-restored-voltage-limit.md),
 [shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),

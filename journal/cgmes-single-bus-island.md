@@ -16,3 +16,6 @@ A second independent test found that. The first test's machine was also schedule
 **Cost.** A forecast that stops this generator must also remove the load, as in any island.
 
 **Test.** `tests/formats/powsybl/test_cgmes_single_bus_island.py`.
+
+**Open.** A further independent test found that such an island is still switched off, without a warning, if its consumer is an `EquivalentInjection`,
+whose schedule cancels the generator's. The same test file has the expected failure.

@@ -6,8 +6,8 @@
 
 **Cause.** The current limit is evaluated at the voltage limit, not at the solved voltage.
 
-**Fix.** Such a failed case is solved again with the model's voltage limits and ranges at those buses. A result that needs the wider ranges is checked,
-exported and screened with both. So lowering a limit loses no case that the model's limits admit.
+**Fix.** Such a failed case is solved again with the model's voltage limits and ranges at those buses. A result that needs the wider ranges is checked
+and exported with both. So lowering a limit loses no case that the model's limits admit.
 
 A second independent test found a case that needs the lower voltage at one device and the wider range at another. If both solves fail, a relaxation
 with the low limits and the wide ranges now selects the buses to restore, and a last solve uses those.
@@ -17,6 +17,7 @@ with the low limits and the wide ranges now selects the buses to restore, and a 
 **Cost.** Up to three more solves after a failure. A case that the narrow ranges admit keeps them, and can cost more or be degraded.
 
 **Open.** A case stays `infeasible` if one device needs both a voltage below the model's limit and more Q than it has at the forecast's limit.
-`tests/formats/raw/test_two_compensators.py` has its expected failure.
+A third independent test found another: with a voltage-dependent load, the relaxation prefers a low voltage because it is cheaper, and so restores no bus.
+`tests/formats/raw/test_two_compensators.py` has both expected failures. The constraint that was not built would fix them, and replace the further solves.
 
 **Test.** `tests/formats/raw/test_converter_relaxed_voltage.py`.

@@ -13,3 +13,6 @@
 **Open.** The search is local. It still misses the peak, 10 MW wide, of the expected failure in `tests/solver/transmission/test_units_and_polygons.py`.
 
 **Test.** `tests/formats/powsybl/test_cgmes_reflex_corner.py`.
+
+**Open.** In a further independent test, 4 of 400 feasible cases failed, each with three jagged curves. The cause is not traced; the diagnosis makes only
+one such search. `tests/formats/powsybl/test_cgmes_jagged_curves.py` has the expected failure.

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from dataclasses import replace
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
@@ -100,7 +101,7 @@ class ScreeningRunner:
         files = {name: await self._catalog.read_result_file(case, name) for name in names}
         solution = await asyncio.to_thread(decode_transmission_solution, header, files)
         network = select_solved_network(header.transmission, remove_ramp_limits(forecast), solution)
-        return create_operating_point(header, network, solution)
+        return create_operating_point(header, replace(network, buses=forecast.transmission.buses), solution)
 
     def _list_workers(self) -> list[str]:
         membership = self._services.membership
