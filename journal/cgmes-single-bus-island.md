@@ -17,5 +17,5 @@ A second independent test found that. The first test's machine was also schedule
 
 **Test.** `tests/formats/powsybl/test_cgmes_single_bus_island.py`.
 
-**Open.** A further independent test found that such an island is still switched off, without a warning, if its consumer is an `EquivalentInjection`,
-whose schedule cancels the generator's. The same test file has the expected failure.
+A further independent test found that such an island was still switched off, without a warning, if its consumer was an `EquivalentInjection`,
+whose schedule cancelled the generator's. A negative schedule now counts as consumption.

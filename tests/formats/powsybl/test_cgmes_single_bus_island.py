@@ -19,7 +19,6 @@ def test_generator_runs_only_if_it_is_scheduled_to_supply_its_node(tmp_path, sch
     assert apply_forecast(model, tmp_path, "element,scale\n").generators.in_service[2] == is_running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a consuming equivalent does not count as load")
 def test_generator_supplies_a_consuming_equivalent(tmp_path):
     model = CgmesModel(is_node_breaker=True)
     model.add_machine("G3", "C1")

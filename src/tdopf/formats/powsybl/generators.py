@@ -99,12 +99,13 @@ def energise_self_supplied_buses(generators: list[Generator], network: Any) -> N
         if generator.in_service and not generator.bus.in_service:
             by_bus[generator.bus].append(generator)
     for bus, sources in by_bus.items():
-        scheduled_mw = sum(target_mw.get(source.id, source.p_limits_mw[1]) for source in sources)
+        scheduled_mw = np.array([target_mw.get(source.id, source.p_limits_mw[1]) for source in sources])
         lowest, highest = np.sum([(source.p_limits_mw, source.q_limits_mvar) for source in sources], axis=0).T
         demand_mva = bus.load_mva + bus.shunt_mva.conjugate()
         demand = np.array([demand_mva.real, demand_mva.imag])
         can_balance = lowest[0] < highest[0] and ((lowest <= demand) & (demand <= highest)).all()
-        is_running = abs(scheduled_mw - demand_mva.real) < _ISLAND_BALANCE_TOLERANCE * demand_mva.real
+        consumed_mw = demand_mva.real - scheduled_mw.clip(max=0).sum()
+        is_running = abs(scheduled_mw.sum() - demand_mva.real) < _ISLAND_BALANCE_TOLERANCE * consumed_mw
         bus.in_service = bool(is_running and can_balance)
 
 
