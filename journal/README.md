@@ -316,12 +316,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cgmes-converter-without-target](cgmes-converter-without-target.md),
 [cgmes-generation-treated-as-load](cgmes-generation-treated-as-load.md),
 [cgmes-incomplete-steady-state](cgmes-incomplete-steady-state.md),
+[cgmes-negative-limit-on-open-line](cgmes-negative-limit-on-open-line.md),
 [cgmes-numeric-boolean](cgmes-numeric-boolean.md),
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
 [cgmes-outage-keeps-load](cgmes-outage-keeps-load.md),
 [cgmes-outage-keeps-shunts](cgmes-outage-keeps-shunts.md),
 [cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
 [cgmes-single-bus-island](cgmes-single-bus-island.md),
+[cgmes-switch-classes](cgmes-switch-classes.md),
 [cgmes-terminal-limit-exceeded](cgmes-terminal-limit-exceeded.md),
 [cgmes-zero-limits](cgmes-zero-limits.md),
 [circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),

@@ -34,11 +34,12 @@ def test_limit_that_allows_no_flow_is_refused(target, value):
 
 
 @pytest.mark.parametrize("target", ["L2_T1", "CB_T1"])
-def test_open_line_with_a_zero_limit_cannot_return(target):
+@pytest.mark.parametrize("value", [0, -1])
+def test_open_line_with_a_zero_limit_cannot_return(target, value):
     model = CgmesModel(is_node_breaker=True)
     model.add_line("L2", "A", "B1")
     model.add_breaker("CB", "B", "B1", is_open=True)
-    model.add_limit(target, 0)
+    model.add_limit(target, value)
     model.add_limit("L1_T1", 0, name="TATL")
     assert model.convert().network.branches.is_locked_out.tolist() == [False, True]
 

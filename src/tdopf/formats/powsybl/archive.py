@@ -28,6 +28,7 @@ _TRUE_PROPERTY = re.compile(rf"({_BOOLEAN_NAME.pattern}[^<>]*>)\s*(?:1|(?i:true)
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
+_SWITCH_TAG = re.compile(rb"(</?[\w.-]+:)(?:DisconnectingCircuitBreaker|Fuse|Jumper|Recloser|Sectionaliser)(?=[\s/>])")
 _POWER_TARGET = re.compile(rb"(<[\w.-]+:ACDCConverter\.targetPpcc[^<>]*>)[^<]*")
 _DC_CONVERTER_ENTRY = re.compile(rb"<([\w.-]+:)((?:Cs|Vs|ACDC)Converter)\s[^>]*(?<!/)>.*?(?=</\1\2\s*>)", re.DOTALL)
 
@@ -163,7 +164,8 @@ def _open_xml_files(data: bytes, *, allows_nested: bool) -> Iterator[tuple[str, 
 def flatten_archive(data: bytes, archive: Archive) -> io.BytesIO:
     """Return an archive of exactly the files that ``read_archive`` reads, without directories or inner archives.
 
-    pypowsybl imports no PowerElectronicsConnection, so it gets a battery as an EquivalentInjection.
+    pypowsybl imports no PowerElectronicsConnection, so it gets a battery as an EquivalentInjection. It gets the
+    subclasses of Switch that it lacks as a Switch.
     """
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as zip_file:
@@ -171,6 +173,7 @@ def flatten_archive(data: bytes, archive: Archive) -> io.BytesIO:
             text = _CONVERTER_TAG.sub(rb"\1EquivalentInjection", file.read()) if archive.battery_ids else file.read()
             if archive.dc_terminals:
                 text = _DC_CONVERTER_ENTRY.sub(_add_converter_targets, text)
+            text = _SWITCH_TAG.sub(rb"\1Switch", text)
             zip_file.writestr(f"model_{index}.xml", _TRUE_PROPERTY.sub(rb"\1true", text))
     buffer.seek(0)
     return buffer

@@ -49,8 +49,9 @@ _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
 
 
 def check_archive(archive: Archive) -> None:
-    """Raise ``InputError`` for a missing profile, or for a load that depends on its voltage."""
-    if problems := list(_list_missing_profiles(archive)) or list(_list_voltage_dependent_loads(archive)):
+    """Raise ``InputError`` for a missing profile, a load that depends on its voltage, or a line that is cut."""
+    problems = list(_list_missing_profiles(archive))
+    if problems := problems or [*_list_voltage_dependent_loads(archive), *_list_open_cuts(archive)]:
         raise InputError(*problems)
 
 
@@ -105,6 +106,14 @@ def _list_voltage_dependent_loads(archive: Archive) -> Iterator[str]:
             names = _EXPONENTS if values.get("exponentModel") == "true" else _VOLTAGE_DEPENDENT_SHARES
             if used := [f"{name} = {values[name]}" for name in names if not _is_zero(values.get(name) or "0")]:
                 yield f"{load.format_label()}: voltage-dependent loads are not supported: {', '.join(used)}"
+
+
+def _list_open_cuts(archive: Archive) -> Iterator[str]:
+    for cut in archive.objects.values():
+        line_id = cut.properties.get("Cut.ACLineSegment", "")
+        state = cut.properties.get("Switch.open") or cut.properties.get("Switch.normalOpen")
+        if state == "true" and any(map(archive.is_connected, archive.terminals.get(line_id, ()))):
+            yield f"{cut.format_label()}: an open cut is not supported; disconnect its line {line_id!r} instead"
 
 
 def _is_zero(text: str) -> bool:

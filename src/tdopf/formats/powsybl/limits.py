@@ -67,7 +67,7 @@ def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool 
         is_upper_flow_limit = item.class_name in _FLOW_LIMIT_CLASSES and direction != "low"
         if terminals and (value > 0 or is_upper_flow_limit) and value < _UNLIMITED_VALUE:
             kind = _get_limit_kind(limit_type, item, direction)
-            yield OperationalLimit(item, kind, value, terminals, units.get(equipment_id))
+            yield OperationalLimit(item, kind, max(value, 0.0), terminals, units.get(equipment_id))
 
 
 def _get_limit_kind(limit_type: CimObject, limit: CimObject, direction: str) -> str:
@@ -134,9 +134,7 @@ class FlowLimits:
                 continue
             equipment = self._archive.get_equipment(limit.terminals[0])
             is_current = limit.item.class_name == "CurrentLimit"
-            if limit.value < 0:
-                self._add_problem(limit, f"its value is {limit.value:g}; expected at least 0")
-            elif is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
+            if is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
                 if all(map(self._archive.is_connected, limit.terminals)):
                     self._add_problem(limit, "a transformer's current limit needs OperationalLimitSet.Terminal")
             elif limit.unit:
@@ -254,7 +252,7 @@ class FlowLimits:
                 if limit_mva:
                     branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
                 elif branch.in_service:
-                    self._add_problem(limit, f"its value is 0, but {branch.id!r} is in service; correct or remove it")
+                    self._add_problem(limit, f"it is 0 or less, but {branch.id!r} is in service; correct or remove it")
                 else:
                     branch.can_close = False
             elif generator and not generator.in_service:

@@ -8,6 +8,7 @@ from scipy.cluster.hierarchy import DisjointSet
 
 from tdopf.formats.powsybl.archive import Archive, CimObject
 
+_DISCONNECTOR_CLASSES = ("Disconnector", "Jumper")
 _GROUND_CLASSES = ("Ground", "GroundDisconnector")
 _NODE_PROPERTIES = ("Terminal.ConnectivityNode", "Terminal.TopologicalNode")
 
@@ -74,7 +75,7 @@ class SwitchGraph:
         """Yield the nodes that are reached across closed disconnectors."""
 
         def can_cross(_: str, switch_id: str) -> bool:
-            return self.is_closed[switch_id] and self._archive.get_object(switch_id).class_name == "Disconnector"
+            return self.is_closed[switch_id] and self._archive.get_object(switch_id).class_name in _DISCONNECTOR_CLASSES
 
         return self._traverse(node, can_cross)
 
