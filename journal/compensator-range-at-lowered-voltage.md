@@ -6,6 +6,6 @@
 
 **Cause.** The RAW and CGMES imports fixed the range at the model's lowest voltage.
 
-**Fix.** The model stores the power of the voltage that the range follows, and a forecast that lowers the limit narrows the range.
+**Fix.** The model stores the power of the voltage that the range follows, and the range [holds at the solved voltage](lowered-voltage-limit-false-verdict.md).
 
-**Test.** `test_range_of_a_facts_device_follows_a_lowered_voltage_limit` in `tests/formats/raw/test_raw_equipment.py`.
+**Test.** `tests/formats/raw/test_converter_relaxed_voltage.py` and `tests/formats/powsybl/test_cgmes_compensators.py`.

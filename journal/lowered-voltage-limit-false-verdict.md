@@ -4,20 +4,23 @@
 
 **Symptom.** With `voltage_min_pu` lowered from 0.95 to 0.8, a converter lost its range of Q although its bus ran at 1.02 pu. Compensators did too.
 
-**Cause.** The current limit is evaluated at the voltage limit, not at the solved voltage.
+**Cause.** The limit was evaluated at the voltage limit, not at the solved voltage. 09ab128 did so for the model's limit.
 
-**Fix.** Such a failed case is solved again with the model's voltage limits and ranges at those buses. A result that needs the wider ranges is checked
-and exported with both. So lowering a limit loses no case that the model's limits admit.
+**Failed attempts.** A failed case was solved again with the model's limits at those buses, and then at the buses that a relaxation selected.
+Independent tests broke both: one device can need a low voltage and a wide range at once, and a voltage-dependent load makes the relaxation prefer a low voltage.
+Exports and `limits.parquet` also showed the restored limit.
 
-A second independent test found a case that needs the lower voltage at one device and the wider range at another. If both solves fail, a relaxation
-with the low limits and the wide ranges now selects the buses to restore, and a last solve uses those.
+**Fix.** The solver has a group of rows that are separable quadratics in a device's Q and its bus's voltage. Eliminating Q changes only that bus's block.
+The release check, the oracle, the balance of unloaded islands and N-1 screening have the constraint too. The further solves are deleted.
 
-**Not built.** A constraint between Q and the solved voltage would be exact. It needs a new kind of row in the condensed Newton system, and its own prices.
+- A converter's row is its squared current. The bound `sqrt((I V)² - P²)` is undefined at an iterate's low voltage, and has an infinite slope where it is 0.
+- A row that the bounds imply is omitted, as is a bound that a row implies. Otherwise prices at `voltage_max_pu` are not unique.
+- N-1 screening needs that square root. A slope over a fixed 0.01 pu cycled at a fully loaded converter, so the slope is the secant over the last step.
 
-**Cost.** Up to three more solves after a failure. A case that the narrow ranges admit keeps them, and can cost more or be degraded.
+**Check.** Of 1,096 random networks of 12 to 118 buses with such devices, on four power bases, 797 are solved and verified, cold and then warm, in a median of
+11 cold iterations. Ipopt solves none of the other 299, which are `infeasible`. Where it solves a case, its cost is within 2e-6, or higher in three.
 
-**Open.** A case stays `infeasible` if one device needs both a voltage below the model's limit and more Q than it has at the forecast's limit.
-A third independent test found another: with a voltage-dependent load, the relaxation prefers a low voltage because it is cheaper, and so restores no bus.
-`tests/formats/raw/test_two_compensators.py` has both expected failures. The constraint that was not built would fix them, and replace the further solves.
+**Cost.** Results of grids with these devices change, because the devices have more Q above their lowest voltage. Ten N-1 power flows of 14,200 on such networks,
+many with a fully loaded converter, converge with constant limits but not now. Some are a voltage collapse; the others alternate between control modes.
 
-**Test.** `tests/formats/raw/test_converter_relaxed_voltage.py`.
+**Test.** `tests/formats/raw/test_converter_relaxed_voltage.py` and `test_two_compensators.py`; the network variant `voltage_dependent_limits`, for Ipopt and prices.

@@ -7,11 +7,9 @@
 **Cause.** The import converted `IMAX` to a range of Q at the model's lowest voltage, and discarded it. Also, a schedule that exceeded `IMAX`
 at that voltage only got a Q of 0, so it could exceed the limit without any forecast.
 
-**Fix.** The model stores the limit. Each case narrows Q for its own `voltage_min_pu`, and raises that bound to what the schedule needs.
+**Fix.** The model stores the limit. It [holds at the solved voltage](lowered-voltage-limit-false-verdict.md), and each case raises `voltage_min_pu` to what the schedule needs.
 
-**Other limits.** Only FACTS devices and static var compensators are also converted at a voltage limit, and both follow the forecast.
+**Other limits.** Only FACTS devices and static var compensators were also converted at a voltage limit.
 Branch ratings and CGMES current limits are converted at the nominal voltage, which no forecast changes.
-
-**Cost.** The range of Q is that of the lowest voltage, even if the bus runs higher.
 
 **Test.** `tests/formats/raw/test_converter_current.py`.

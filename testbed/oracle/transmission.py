@@ -103,6 +103,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
 
     _add_reactive_capability(program, generators, base_mva)
     _add_polygons(program, generators, base_mva)
+    _add_voltage_dependent_limits(program, network, squared_voltage)
     for unit in generators.unit_ranges or ():
         total_mw = (
             sparse.csr_array(np.full((1, len(unit.generator_index)), base_mva)) @ variables["p"][unit.generator_index]
@@ -143,6 +144,23 @@ def _add_polygons(program, generators, base_mva):
                 slope = (second - first) / (end - start or 1)
                 offset = first - slope * start
                 program.add_constraints(q_mvar, -slope * p_mw, lower=lower + offset, upper=upper + offset)
+
+
+def _add_voltage_dependent_limits(program, network, squared_voltage):
+    generators, lines, variables = network.generators, network.dc_lines, program.variables
+    if generators.nominal_q_mvar is not None:
+        for exponent, factor in ((1, variables["voltage"]), (2, squared_voltage)):
+            is_selected = generators.in_service & (generators.q_voltage_exponent == exponent)
+            for limit_mvar, lower, upper in zip(generators.nominal_q_mvar.T, (0, -np.inf), (np.inf, 0), strict=True):
+                rows = np.flatnonzero(is_selected & np.isfinite(limit_mvar))
+                limit = scale_rows(limit_mvar[rows] / network.base_mva, factor[generators.bus_index[rows]])
+                program.add_constraints(variables["q"][rows], -limit, lower=lower, upper=upper)
+    if lines is not None and lines.max_mva_per_pu is not None:
+        current_pu = lines.max_mva_per_pu.T.ravel() / network.base_mva
+        rows = np.flatnonzero(np.tile(lines.in_service, 2) & np.isfinite(current_pu))
+        (squared_power,) = program.apply_function(SQUARED_MAGNITUDE, [variables["dc_p"], variables["dc_q"]])
+        limit = scale_rows(current_pu[rows] ** 2, squared_voltage[np.append(lines.from_index, lines.to_index)[rows]])
+        program.add_constraints(squared_power[rows], -limit, lower=-np.inf, upper=0)
 
 
 def _add_dc_lines(program, lines, base_mva):

@@ -48,11 +48,34 @@ def list_priced_limits(network):
     return dict(zip(zip(limits["element"].astype(str), limits["limit"].astype(str), strict=True), price, strict=True))
 
 
+def relax_voltage_dependent_limit(network, row, quantity, side):
+    """Return the network in which the limit is 0.01 MVA wider at the solved voltage."""
+    voltage_pu, generators, lines = (
+        solve_transmission(network).solution.voltage_pu,
+        network.generators,
+        network.dc_lines,
+    )
+    if quantity == "q":
+        step = 0.01 / voltage_pu[generators.bus_index[row]] ** generators.q_voltage_exponent[row]
+        column, sign = (1, 1) if side == "max" else (0, -1)
+        return shift_rows(network, "generators", "nominal_q_mvar", (row, column), sign * step)
+    end = int(quantity == "apparent_power_to")
+    step = 0.01 / voltage_pu[(lines.from_index, lines.to_index)[end][row]]
+    return shift_rows(network, "dc_lines", "max_mva_per_pu", (row, end), step)
+
+
 def relax_limit(network, element, limit):
     """Return the relaxed network, and the step."""
     (kind, number), (quantity, side) = element.split("."), limit.rsplit("_", 1)
     row, sign = int(number) - (101 if kind == "bus" else 1), 1 if side == "max" else -1
     generators = network.generators
+    is_compensator = quantity == "q" and generators.nominal_q_mvar is not None and generators.q_voltage_exponent[row]
+    if is_compensator or quantity in ("apparent_power_from", "apparent_power_to"):
+        return relax_voltage_dependent_limit(network, row, quantity, side), 0.01
+    if quantity == "p_from" and network.dc_lines.max_mva_per_pu is not None:  # Such a line's P must stay fixed.
+        p_mw = network.dc_lines.p_max_mw[row] + sign * 0.01
+        moved = update_rows(network, "dc_lines", row, p_min_mw=p_mw, p_max_mw=p_mw)
+        return min(network, moved, key=compute_cost), 0.01
     if quantity == "unit_p":
         field = f"p_{side}_mw"
         units = [

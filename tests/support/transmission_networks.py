@@ -146,6 +146,17 @@ def add_dc_lines(network, first_to_bus=7):
     return replace(network, dc_lines=lines)
 
 
+def add_voltage_dependent_limits(network):
+    """Compensators limited by current and by susceptance, and scheduled DC lines with current limits."""
+    network = update_rows(network, "generators", ..., q_min_mvar=-np.inf, q_max_mvar=[9, 9, 9, np.inf, np.inf])
+    nominal_mvar = np.array([[-np.inf, np.inf]] * 3 + [[-9, 9], [-4, 7]])
+    network = replace_generator_fields(network, nominal_q_mvar=nominal_mvar, q_voltage_exponent=np.r_[0.0, 0, 0, 1, 2])
+    limits = {"p_min_mw": [30, 8, 5, 0], "p_max_mw": [30, 8, 5, 0], "q_min_mvar": -50, "q_max_mvar": 50}
+    network = update_rows(add_dc_lines(network), "dc_lines", ..., loss_per_mw=0, **limits)
+    max_mva_per_pu = np.array([[np.inf, 28.5], [9, 40], [1, 1], [2, np.inf]])
+    return replace(network, dc_lines=replace(network.dc_lines, max_mva_per_pu=max_mva_per_pu))
+
+
 def supply_leaf_by_dc_line(network):
     network = update_rows(
         update_rows(network, "branches", LEAF_BRANCH, in_service=False), "buses", LEAF_BUS, is_reference=True
@@ -213,6 +224,7 @@ NETWORK_VARIANTS = {
         network, unit_ranges=(UnitRange(np.array([3, 4], np.int32), 150, 300),)
     ),
     "units_with_polygons": lambda network: add_dc_lines(add_piecewise_costs(add_units(add_polygons(network)))),
+    "voltage_dependent_limits": add_voltage_dependent_limits,
     "dc_island": supply_leaf_by_dc_line,
     "concave_cost": _define_update("generators", 2, cost_polynomial=[0, 25, -0.01]),
     "outages": lambda network: add_outages(add_piecewise_costs(network)),

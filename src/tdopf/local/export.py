@@ -7,7 +7,6 @@ import numpy as np
 
 from tdopf.formats.matpower.writer import format_matpower
 from tdopf.formats.result.decoding import decode_transmission_solution
-from tdopf.model.converter_limits import select_solved_network
 from tdopf.model.grid import GridHeader
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.model.unit_ranges import narrow_ranges_to_units
@@ -20,7 +19,6 @@ def export_matpower(header: GridHeader, network: TransmissionNetwork, files: Map
     Each feeder's draw is added to the load of its bus, so the case is a solved power flow by itself.
     """
     solution = decode_transmission_solution(header, files)
-    network = select_solved_network(header.transmission, network, solution)
     buses = network.buses
     feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
     buses = replace(

@@ -6,8 +6,9 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.capability import compute_capability_lines, compute_curve_slopes, interpolate_curve
+from tdopf.model.converter_limits import list_voltage_dependent_limits
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.unit_ranges import list_unit_ranges
 
@@ -55,7 +56,7 @@ class _BalanceProblem:
         units = np.flatnonzero(generators.in_service & is_selected[generators.bus_index])
         links = np.flatnonzero(branches.in_service & is_selected[branches.from_index])
         to_bus = sparse.eye_array(len(is_selected), format="csr")[is_selected].tocsc()
-        dc_limits, dc_injection, dc_loss_mw = _build_dc_lines(network, is_selected, to_bus)
+        dc_limits, dc_injection, dc_loss_mw, converters = _build_dc_lines(network, is_selected, to_bus)
         self._bus_count = count = int(is_selected.sum())
 
         from_bus, far_bus = (to_bus[:, index[links]].T for index in (branches.from_index, branches.to_index))
@@ -100,6 +101,14 @@ class _BalanceProblem:
             for index, row in enumerate(units.tolist(), 2 * count)
             if row in curves
         ]
+        sources = np.append(units, converters).tolist()
+        q_index = np.append(2 * count + len(units) + np.arange(len(units)), np.arange(-len(converters), 0))
+        # The variables (V, Q) and the coefficients of each voltage-dependent limit.
+        self._voltage_dependent_limits = [
+            (variables[[is_selected[:bus].sum(), q_index[sources.index(source)]]], *coefficients)
+            for source, bus, *coefficients in zip(*list_voltage_dependent_limits(network), strict=True)
+            if is_selected[bus]
+        ]
         self._linear = sparse.vstack([rows for rows, _ in linear_rows], format="csr")
         rating_pu = np.tile(branches.rating_mva[links], 2) / base_mva
         limits = [np.zeros((2, 2 * count)), np.array([-rating_pu, rating_pu])]
@@ -128,6 +137,11 @@ class _BalanceProblem:
                 slope = compute_curve_slopes(points, x[p_index])[int(q_excess > 0)]
                 gradient = sparse.csr_array(([-slope, 1.0], ([0, 0], [p_index, q_index])), (1, len(x)))
                 excess, jacobian = np.append(excess, q_excess), sparse.vstack([jacobian, gradient], format="csr")
+        for variables, constant, linear, quadratic in self._voltage_dependent_limits:
+            pair = variables @ x
+            if (margin := constant + (linear + quadratic * pair) @ pair) < 0:
+                gradient = sparse.csr_array((linear + 2 * quadratic * pair)[None]) @ variables
+                excess, jacobian = np.append(excess, margin), sparse.vstack([jacobian, gradient], format="csr")
         return excess, jacobian
 
 
@@ -147,10 +161,13 @@ def _compute_end_admittances(network: TransmissionNetwork, links: np.ndarray) ->
 
 def _build_dc_lines(
     network: TransmissionNetwork, is_selected: BoolArray, to_bus: sparse.csc_array
-) -> tuple[FloatArray, sparse.sparray, FloatArray]:
-    """Return the bounds of the DC variables, their injection at each selected bus, and its constant loss in MW."""
+) -> tuple[FloatArray, sparse.sparray, FloatArray, IntegerArray]:
+    """Return the bounds of the DC variables, their injection at each selected bus, and its constant loss in MW.
+
+    Also return the ``VoltageDependentLimits.source`` of each variable Q.
+    """
     if (lines := network.dc_lines) is None:
-        return np.empty((2, 0)), to_bus[:, :0], np.zeros(to_bus.shape[0])
+        return np.empty((2, 0)), to_bus[:, :0], np.zeros(to_bus.shape[0]), np.empty(0, np.int64)
     rows = np.flatnonzero(lines.in_service & (is_selected[lines.from_index] | is_selected[lines.to_index]))
     from_bus, far_bus = to_bus[:, lines.from_index[rows]], to_bus[:, lines.to_index[rows]]
     loss_mw, gain = lines.loss_mw[rows], 1 - lines.loss_per_mw[rows]
@@ -158,4 +175,5 @@ def _build_dc_lines(
     q_limits = [lines.q_min_mvar[rows].T.ravel(), lines.q_max_mvar[rows].T.ravel()]
     limits = np.hstack([np.where(p_limits < 0, (p_limits + loss_mw) / gain, p_limits), q_limits])
     injection = sparse.hstack([far_bus.multiply(gain) - from_bus, 1j * from_bus, 1j * far_bus])
-    return limits, injection, far_bus @ loss_mw
+    converters = len(network.generators.bus_index) + np.append(rows, len(lines.from_index) + rows)
+    return limits, injection, far_bus @ loss_mw, converters

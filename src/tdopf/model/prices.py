@@ -18,6 +18,7 @@ class TransmissionPrices:
     # follow the generators, and then their to ends.
     generator_margin: FloatArray
     unit_price: FloatArray  # Per row of generator_margin and MW; signed. That of the range of its generating unit.
+    converter_price: FloatArray  # Per row of generator_margin and MVA: of a current limit, which the margin omits.
     rating_price: FloatArray  # Per branch and MVA.
     angle_price: FloatArray  # Per branch and degree; signed.
     is_feeder_determined: BoolArray  # Whether the marginal values at a feeder's boundary are unique.

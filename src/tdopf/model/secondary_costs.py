@@ -7,6 +7,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import DerKind, Ders
 from tdopf.model.control_costs import ControlCosts
+from tdopf.model.converter_limits import freeze_reactive_ranges
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.transmission import TransmissionNetwork
 
@@ -46,7 +47,7 @@ def add_generator_costs(
     """
     if not scale:
         return network
-    generators = network.generators
+    generators = freeze_reactive_ranges(network, np.ones(len(network.buses.number))).generators
     lower = np.where(generators.in_service, [generators.p_min_mw, generators.q_min_mvar], 0.0).T.copy()
     upper = np.where(generators.in_service, [generators.p_max_mw, generators.q_max_mvar], 0.0).T.copy()
     size = np.clip(upper - lower, *_GENERATOR_SIZE_RANGE_MW)

@@ -100,7 +100,9 @@ class Generators:
     unit_limits: tuple[UnitLimit, ...] | None = None
     # By generator index, [point, (P, Qmin, Qmax)]: a polygon that also limits Q. It is flat beyond its ends.
     curve_points: dict[int, FloatArray] | None = None
-    q_voltage_exponent: FloatArray | None = None  # A compensator's range follows this power of voltage_min_pu.
+    # [generator, (minimum, maximum)]: a compensator's range at 1 pu, which also limits Q. Infinite for other rows.
+    nominal_q_mvar: FloatArray | None = None
+    q_voltage_exponent: FloatArray | None = None  # 1 or 2: that range follows this power of the bus's voltage.
     unit_ranges: tuple[UnitRange, ...] | None = None  # Disjoint. Only a forecast has them.
 
     @property

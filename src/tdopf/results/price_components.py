@@ -59,8 +59,9 @@ def _find_regulated_buses(network: TransmissionNetwork, limits: Columns) -> Bool
     has_own_q = generators.in_service & (True if generators.q_per_p is None else np.isnan(generators.q_per_p))
     is_regulated[generators.bus_index[find_free_rows(has_own_q, b"gen", b"q", b"capability")]] = True
     if lines is not None:
-        is_regulated[lines.from_index[find_free_rows(lines.in_service, b"dcline", b"q_from")]] = True
-        is_regulated[lines.to_index[find_free_rows(lines.in_service, b"dcline", b"q_to")]] = True
+        for end, bus_index in ((b"from", lines.from_index), (b"to", lines.to_index)):
+            is_free = find_free_rows(lines.in_service, b"dcline", b"q_" + end, b"apparent_power_" + end)
+            is_regulated[bus_index[is_free]] = True
     return is_regulated
 
 

@@ -70,6 +70,9 @@ def price_transmission_limits(
         if network.dc_lines is not None:
             rows, margin = kind == b"dcline", margin[len(network.generators.bus_index) :]
             own[rows] = _select_dc_line_margins(network.dc_lines, margin, index[rows], quantity[rows])
+            converter_price = prices.converter_price[len(network.generators.bus_index) :].reshape(2, -1)
+            for name, price in zip((b"apparent_power_from", b"apparent_power_to"), converter_price, strict=True):
+                own[quantity == name] = price[index[quantity == name]]
         own = np.maximum(sign * own, 0.0) + 0.0  # The sum turns -0.0 into 0.0.
     return {"shadow_price": own, "feeder_shadow_price": total}
 

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import IntegerArray, encode_names
-from tdopf.model.converter_limits import select_solved_network
 from tdopf.model.grid import GridHeader
 from tdopf.model.result import Columns, Tables, build_transmission_solution
 from tdopf.model.solution import TransmissionSolution
@@ -88,7 +87,7 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
         for column, bus in (("from_bus", lines.from_index), ("to_bus", lines.to_index)):
             bus_error = (tables["dc_lines"][column] - network.buses.number[bus]).astype(float)
             findings.check_errors(expected["dc_lines"], "bus_number", bus_error, 0, "")
-    check_transmission(findings, select_solved_network(header.transmission, network, solution), solution, feeder_bus)
+    check_transmission(findings, network, solution, feeder_bus)
     limits = findings.get_binding_limits()
     return TransmissionCheck(tuple(findings.violations), solution, limits, findings.max_limit_violation_pu)
 

@@ -66,6 +66,7 @@ def check_transmission(
     _check_branches(findings, network.branches, solution.angle_deg, flows, network.base_mva)
     if network.dc_lines is not None:
         _check_dc_lines(findings, network.dc_lines, _get_dc_line_power(solution), network.base_mva)
+        _check_converter_currents(findings, network.dc_lines, solution, network.base_mva)
 
 
 def _check_buses(
@@ -105,6 +106,10 @@ def _check_generators(findings: Findings, network: TransmissionNetwork, solution
     lowest, highest = _evaluate_polygons(generators, solution.generator_p_mw)
     q_min_mvar = np.where(lowest >= generators.q_min_mvar, -np.inf, generators.q_min_mvar)
     q_max_mvar = np.where(highest <= generators.q_max_mvar, np.inf, generators.q_max_mvar)
+    if generators.nominal_q_mvar is not None and generators.q_voltage_exponent is not None:
+        factor = np.where(active, solution.voltage_pu[generators.bus_index], 1.0) ** generators.q_voltage_exponent
+        q_min_mvar = np.maximum(q_min_mvar, factor * generators.nominal_q_mvar[:, 0])
+        q_max_mvar = np.minimum(q_max_mvar, factor * generators.nominal_q_mvar[:, 1])
     if generators.curve_points:
         bounds = (lowest[active], highest[active])
         findings.check_bounds(names, "capability", solution.generator_q_mvar[active], bounds, "Mvar", base=base)
@@ -169,6 +174,19 @@ def _check_dc_lines(findings: Findings, lines: DcLines, power: FloatArray, base_
         ("q_to", q_to, (lines.q_min_mvar[active, 1], lines.q_max_mvar[active, 1]), "Mvar"),
     ):
         findings.check_bounds(names, quantity, value, bounds, unit, base=base_mva)
+
+
+def _check_converter_currents(
+    findings: Findings, lines: DcLines, solution: TransmissionSolution, base_mva: float
+) -> None:
+    if lines.max_mva_per_pu is None:
+        return
+    power_mva = np.hypot(*_get_dc_line_power(solution).reshape(2, 2, -1))
+    for end, (name, bus_index) in enumerate([("from", lines.from_index), ("to", lines.to_index)]):
+        rows = np.flatnonzero(lines.in_service & np.isfinite(lines.max_mva_per_pu[:, end]))
+        bounds = (None, lines.max_mva_per_pu[rows, end] * solution.voltage_pu[bus_index[rows]])
+        names = Elements(rows + 1, "dcline.")
+        findings.check_bounds(names, f"apparent_power_{name}", power_mva[end, rows], bounds, "MVA", base=base_mva)
 
 
 def _check_branches(

@@ -12,7 +12,7 @@ from tdopf.model.element_index import index_grid
 from tests.support.raw_files import format_raw_text
 
 
-def test_restored_compensator_range_keeps_the_lowered_voltage_limit(tmp_path):
+def test_bus_of_a_compensator_keeps_the_lowered_voltage_limit(tmp_path):
     text = format_raw_text(
         bus="4,'BUS 4',230,1,1,1,1,1.0,0.0,1.05,0.95",
         branch="3,4,'1 ',0.01,0.08,0.0,30",
@@ -30,5 +30,5 @@ def test_restored_compensator_range_keeps_the_lowered_voltage_limit(tmp_path):
     runner._inputs.load_forecast.return_value = SimpleNamespace(forecast=forecast)
     runner._catalog.read_result_file.side_effect = lambda _, name: files[name]
     network = asyncio.run(ScreeningRunner._load_operating_point(runner, AsyncMock())).network
-    assert network.generators.q_max_mvar[-1] == 95
+    assert network.generators.nominal_q_mvar[-1, 1] == 100
     assert set(network.buses.voltage_min_pu) == {0.8}

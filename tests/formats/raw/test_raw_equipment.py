@@ -3,10 +3,7 @@
 import numpy as np
 import pytest
 
-from tdopf.formats.forecast.reader import parse_forecast
-from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.transmission_model import convert_model_file
-from tdopf.model.element_index import index_grid
 from testbed.grids import RAW_TRANSMISSION
 from testbed.oracle.powsybl import compute_largest_mismatch_mva
 from tests.support.raw_files import convert_raw_case, convert_raw_text, format_raw_text
@@ -81,18 +78,7 @@ def test_switched_shunt_in_service_is_fixed_at_its_initial_susceptance(version, 
 def test_shunt_facts_device_is_a_generator_without_cost():
     model = convert_raw_case(facts="'STATCOM',3,0,1,0,0,1.0,100")
     generators = model.network.generators
-    assert (generators.p_max_mw[2], generators.q_min_mvar[2], model.requires_cost[2]) == (0, -95, False)
-
-
-@pytest.mark.parametrize(("voltage_min_pu", "expected_mvar"), [(0.85, 85), (0.98, 95)])
-def test_range_of_a_facts_device_follows_a_lowered_voltage_limit(tmp_path, voltage_min_pu, expected_mvar):
-    (tmp_path / "case.raw").write_text(format_raw_text(facts="'STATCOM',3,0,1,0,0,1.0,100"))
-    (tmp_path / "costs.csv").write_text("generator,cost_per_mwh\n*,10\n")
-    (tmp_path / "grid.toml").write_text('name = "g"\ntransmission = "case.raw"\ngenerator_costs = "costs.csv"\n')
-    index = index_grid(read_grid_directory(tmp_path, process_count=1))
-    forecast = parse_forecast(f"element,voltage_min_pu\nbus.*,{voltage_min_pu}\n".encode(), index)
-    expected = [*index.header.transmission.generators.q_max_mvar[:2], expected_mvar]
-    assert forecast.transmission.generators.q_max_mvar == pytest.approx(expected)
+    assert (generators.p_max_mw[2], *generators.nominal_q_mvar[2], model.requires_cost[2]) == (0, -100, 100, False)
 
 
 @pytest.mark.parametrize(

@@ -7,15 +7,10 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
-from tdopf.solver.interface import InfeasibleError
 from tests.support.raw_files import format_raw_text
 
-NARROWED_RANGE = pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="Q is limited as at voltage_min_pu")
 
-
-@pytest.mark.parametrize(
-    ("load_mvar", "limit_pu"), [(40, 0.9), (60, 0.8), pytest.param(60, 0.01, marks=NARROWED_RANGE)]
-)
+@pytest.mark.parametrize(("load_mvar", "limit_pu"), [(40, 0.9), (60, 0.8), (60, 0.01)])
 def test_lower_voltage_limit_at_every_bus_is_feasible(tmp_path, load_mvar, limit_pu):
     text = format_raw_text(
         bus="4,'BUS 4',230,1,1,1,1,1.0,0.0,1.05,0.95\n5,'BUS 5',230,1,1,1,1,1.0,0.0,1.05,0.95",
@@ -31,7 +26,6 @@ def test_lower_voltage_limit_at_every_bus_is_feasible(tmp_path, load_mvar, limit
     assert not verify_result(grid, forecast, solve_grid(grid, forecast, process_count=1)).violations
 
 
-@pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="the relaxation's optimum is below the model's limits")
 def test_lower_voltage_limit_is_feasible_with_voltage_dependent_load(tmp_path):
     text = format_raw_text(
         bus="4,'BUS 4',230,1,1,1,1,1.0,0.0,1.05,0.95\n5,'BUS 5',230,1,1,1,1,1.0,0.0,1.05,0.95",

@@ -13,7 +13,7 @@ from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, cre
 
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
 VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
-VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons"]
+VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons", "voltage_dependent_limits"]
 
 
 def take_step(iterate, direction, primal_length, dual_length):

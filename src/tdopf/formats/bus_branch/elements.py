@@ -59,6 +59,7 @@ class Generator(Element):
     capability_curve: tuple[float, ...] = (0.0,) * 6
     curve_points: FloatArray | None = None
     q_per_p: float = math.nan
+    nominal_q_mvar: Interval = (-math.inf, math.inf)
     q_voltage_exponent: float = 0.0
     requires_cost: bool = True  # Otherwise it has no cost, unless a row of the cost table names it.
     is_scheduled: bool = False

@@ -261,6 +261,7 @@ def _build_generators(elements: Elements, bus_index: dict[Bus, int]) -> Generato
         branch_index=branch_index if (branch_index >= 0).any() else None,
         unit_limits=tuple(elements.unit_limits) or None,
         curve_points=curve_points or None,
+        nominal_q_mvar=_collect_field(items, "nominal_q_mvar") if exponent.any() else None,
         q_voltage_exponent=exponent if exponent.any() else None,
     )
     lowest, highest = compute_active_power_range(generators)

@@ -1,4 +1,4 @@
-"""The reactive limits of the generators that a forecast moves outside the model's range of active power or voltage."""
+"""The reactive limits of the generators that a forecast moves outside the model's range of active power."""
 
 from dataclasses import replace
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.capability import compute_curve_range, extend_reactive_ranges, list_moved_curves
-from tdopf.model.transmission import Buses, Generators, TransmissionNetwork
+from tdopf.model.transmission import Generators
 
 _LISTED_GENERATOR_COUNT = 8
 
@@ -33,14 +33,3 @@ def limit_to_capability_curves(
     if (omitted_count := len(warnings) - _LISTED_GENERATOR_COUNT) > 0:
         warnings[_LISTED_GENERATOR_COUNT:] = [f"{omitted_count} more generators are limited where their curves end"]
     return extend_reactive_ranges(own, replace(generators, p_max_mw=p_mw[1])), warnings
-
-
-def narrow_compensator_ranges(own: Buses, network: TransmissionNetwork) -> TransmissionNetwork:
-    """Narrow the range of each compensator whose bus has a lower ``voltage_min_pu`` than in ``own``."""
-    generators = network.generators
-    if (exponent := generators.q_voltage_exponent) is None:
-        return network
-    own_pu, lowest_pu = (buses.voltage_min_pu[generators.bus_index].clip(0) for buses in (own, network.buses))
-    factor = np.divide(lowest_pu, own_pu, out=np.ones(len(own_pu)), where=lowest_pu < own_pu) ** exponent
-    q_min_mvar, q_max_mvar = factor * generators.q_min_mvar, factor * generators.q_max_mvar
-    return replace(network, generators=replace(generators, q_min_mvar=q_min_mvar, q_max_mvar=q_max_mvar))

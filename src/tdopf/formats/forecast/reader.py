@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.forecast.capability_curves import limit_to_capability_curves, narrow_compensator_ranges
+from tdopf.formats.forecast.capability_curves import limit_to_capability_curves
 from tdopf.formats.forecast.joined_buses import merge_joined_rows
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
@@ -213,7 +213,6 @@ def _override_network(
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)
-        network = narrow_compensator_ranges(own.buses, network)
     if "in_service" in values:
         check_restored_elements(own, network, values["in_service"], problems)
         _, branch_values = split_status_column(own, values["in_service"])

@@ -13,6 +13,7 @@ from tdopf.formats.matpower.costs import build_cost_matrix, build_gencost
 from tdopf.formats.matpower.fields import CAPABILITY_COLUMNS, COLUMNS, REQUIRED_COLUMN_COUNTS
 from tdopf.formats.matpower.reader import ISOLATED_BUS, PQ_BUS, PV_BUS, REFERENCE_BUS, UNLIMITED_ANGLE_DEG
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
+from tdopf.model.converter_limits import freeze_reactive_ranges
 from tdopf.model.curve_fitting import fit_capability_lines
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, get_statuses
@@ -38,6 +39,7 @@ def format_matpower(
     """
     if solution is None:
         network = _restore_statuses(network)
+    network = freeze_reactive_ranges(network, network.buses.voltage_min_pu if solution is None else solution.voltage_pu)
     network = replace(network, generators=fit_capability_lines(network.generators, solution))
     function_name = re.sub(r"^(?![A-Za-z])", "case_", re.sub(r"\W", "_", name, flags=re.ASCII))
     return "\n".join(

@@ -69,5 +69,6 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     checks.check_dc_schedules(archive, dc_lines)
     elements = Elements(list(buses.buses.values()), generators, branches, dc_lines, archive.warnings)
     FlowLimits(archive, network, buses, elements, fixed_mva).apply_limits()
+    injections.widen_compensator_ranges(elements)
     elements.warnings.extend(injections.describe_unlimited_converters(dc_lines))
     return convert_elements(elements, task.bus_numbers)

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.formats.bus_branch.elements import DcLine, Generator, Interval, LoadLimit
+from tdopf.formats.bus_branch.elements import DcLine, Elements, Generator, Interval, LoadLimit
 from tdopf.formats.powsybl.archive import Archive
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.topology import list_open_dc_equipment
@@ -53,14 +53,30 @@ def add_fixed_injections(network: Any, buses: BusTable, archive: Archive) -> dic
 
 
 def list_compensators(network: Any, buses: BusTable) -> Iterator[Generator]:
-    """Yield each static var compensator as a generator, with the range that it has at its bus's lowest voltage."""
+    """Yield each static var compensator as a generator, with the range that it has at its bus's lowest voltage.
+
+    The permanent limits must allow that range. ``widen_compensator_ranges`` then replaces it by what they allow.
+    """
     for item in network.get_static_var_compensators(all_attributes=True).itertuples():
         bus, (b_min, b_max) = buses.get_bus(item), convert_limits(item.b_min, item.b_max)
         squared_kv = (bus.voltage_limits_pu[0] * bus.base_kv) ** 2
         q_limits = (b_min * squared_kv, b_max * squared_kv)
         generator = Generator(item.Index, item.name, bus, buses.is_connected(item), (0.0, 0.0), q_limits)
         generator.requires_cost, generator.can_close, generator.q_voltage_exponent = False, buses.can_close(item), 2.0
+        generator.nominal_q_mvar = (b_min * bus.base_kv**2, b_max * bus.base_kv**2)
         yield generator
+
+
+def widen_compensator_ranges(elements: Elements) -> None:
+    """Leave each compensator limited only by its susceptance and by the permanent limits that have been applied."""
+    for generator in elements.generators:
+        if generator.q_voltage_exponent and generator.q_limits_mvar[0] <= generator.q_limits_mvar[1]:
+            shared = elements.shared_limits.get(generator.id)
+            limited = shared.limited if shared and isinstance(shared.limited, Generator) else generator
+            limit_mva = min(generator.terminal_limit_mva, limited.terminal_limit_mva)
+            generator.q_limits_mvar = (-limit_mva, limit_mva)
+            if limit_mva < np.inf:
+                generator.terminal_limit_mw = 0.0
 
 
 def list_dc_lines(network: Any, buses: BusTable, archive: Archive) -> Iterator[DcLine]:

@@ -133,11 +133,10 @@ def _convert_current_limit(converter: Record, bus: Bus) -> float:
 
 
 def _compute_reactive_range(converter: Record, bus: Bus, power_mw: float) -> Interval:
-    """Return MINQ and MAXQ within SMAX, and within IMAX at the bus's lowest voltage. A rating of 0 is no limit."""
+    """Return MINQ and MAXQ within SMAX. A rating of 0 is no limit."""
     rating_mva = converter.parse_positive("SMAX", allows_zero=True) or math.inf
-    mva_per_pu = _convert_current_limit(converter, bus)
-    lowest_mva, highest_mva = (min(rating_mva, mva_per_pu * voltage) for voltage in bus.voltage_limits_pu)
+    highest_mva = min(rating_mva, _convert_current_limit(converter, bus) * bus.voltage_limits_pu[1])
     if abs(power_mw) > highest_mva:
         raise converter.create_error(f"{abs(power_mw):g} MW exceeds the {highest_mva:g} MVA that SMAX and IMAX allow")
-    limit_mvar = math.sqrt(max(lowest_mva**2 - power_mw**2, 0.0))
+    limit_mvar = math.sqrt(rating_mva**2 - power_mw**2)
     return max(converter.parse_number("MINQ"), -limit_mvar), min(converter.parse_number("MAXQ"), limit_mvar)

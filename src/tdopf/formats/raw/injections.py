@@ -91,23 +91,21 @@ def _apply_power_factor(record: Record, generator: Generator, mode: int) -> None
 
 
 def convert_facts_device(record: Record, context: Context) -> Generator | None:
-    """Return a shunt device as a generator, with the range that its current limit gives at its bus's lowest voltage."""
+    """Return a shunt device as a generator, whose only limit on Q is that of its current."""
     bus, in_service = context.find_bus(record, "I"), record.parse_integer("MODE") != 0
     if record.parse_integer("J"):
         if in_service:
             raise record.create_error("series devices in service are not supported")
         return None
-    name, limit_mvar = (
-        record.get_text("NAME"),
-        record.parse_positive("SHMX", allows_zero=True) * bus.voltage_limits_pu[0],
-    )
+    name, limit_mvar = record.get_text("NAME"), record.parse_positive("SHMX", allows_zero=True)
     return Generator(
         f"FactsDevice-{name}",
         name,
         bus,
         in_service,
         p_limits_mw=(0.0, 0.0),
-        q_limits_mvar=(-limit_mvar, limit_mvar),
+        q_limits_mvar=(-math.inf, math.inf),
+        nominal_q_mvar=(-limit_mvar, limit_mvar),
         q_voltage_exponent=1.0,
         requires_cost=False,
         line_number=record.line_number,

@@ -4,6 +4,7 @@ It takes chord steps with the Jacobian at the operating point's voltages, of who
 or a reactive limit changes are computed again. Where those steps converge slowly, it takes Newton steps.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,6 +18,7 @@ from tdopf.solver.transmission.equations import evaluate_balance
 from tdopf.solver.transmission.formulation import Formulation
 
 _STRICT_TOLERANCE_PU = 2e-6  # Just above the mismatch of a solved power flow.
+_SLOPE_STEP_MIN_PU = 1e-9  # Of the central difference of a voltage-dependent limit.
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +31,8 @@ class PowerFlowCase:
     participation: FloatArray  # Each bus's share of the slack; the sum is 1.
     q_min: FloatArray
     q_max: FloatArray
+    # Returns (q_min, q_max) at other voltages than the initial ones. None if they are constant.
+    compute_limits: Callable[[FloatArray], FloatArray] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +64,7 @@ class PowerFlowSolver:
         linearization: tuple[FloatArray, ComplexArray] | None = None
         for _ in range(options.iteration_limit):
             evaluate_balance(self._runner, case.model, x, mutual, balance)
+            controls.update_limits(x[1::2])
             p_error = (balance.real - slack * case.participation) * case.is_energised
             q_error = controls.compute_errors(x[1::2], balance.imag)
             error = max(np.abs(p_error).max(), np.abs(q_error).max())
@@ -67,7 +72,7 @@ class PowerFlowSolver:
                 return None
             has_switched = error < options.switching_mismatch_pu and controls.switch_modes(x[1::2], balance.imag, error)
             if error < options.mismatch_tolerance_pu and not has_switched:
-                if has_newton_steps and self._has_collapsed(case, controls.holds_voltage, x):
+                if has_newton_steps and self._has_collapsed(case, controls, x):
                     return None
                 return PowerFlowSolution(x[1::2], compute_branch_flows(case.model, x, mutual), slack)
             is_slow = error > options.chord_contraction * previous_error
@@ -75,7 +80,7 @@ class PowerFlowSolver:
             if linearization is None or is_slow or has_switched:
                 if linearization is None or is_slow:
                     linearization = (x.copy(), mutual.copy())
-                if not self._factor_jacobian(case, controls.holds_voltage, *linearization):
+                if not self._factor_jacobian(case, controls, *linearization):
                     return None
             if has_switched:
                 q_error = controls.compute_errors(x[1::2], balance.imag)
@@ -91,7 +96,7 @@ class PowerFlowSolver:
             slack, sensitivity = slack + length * slack_step, step[:, 2:]
         return None
 
-    def _has_collapsed(self, case: PowerFlowCase, holds_voltage: BoolArray, solved_x: FloatArray) -> bool:
+    def _has_collapsed(self, case: PowerFlowCase, controls: "_VoltageControls", solved_x: FloatArray) -> bool:
         """Return whether det J has changed its sign, as it does between the upper and lower branch of a PV curve.
 
         Chord steps alone cannot converge to such a solution.
@@ -99,16 +104,17 @@ class PowerFlowSolver:
         mutual, signs = np.empty(len(case.model.terminal_bus), complex), []
         for x in (solved_x, self._initial_x):
             evaluate_balance(self._runner, case.model, x, mutual, np.empty_like(case.model.load))
-            if not self._factor_jacobian(case, holds_voltage, x, mutual):
+            if not self._factor_jacobian(case, controls, x, mutual):
                 return True
             signs.append(np.sign(np.linalg.det(self._matrix.invert_pivots()[:, :2, 2:])).prod())
         return bool(signs[0] != signs[1])
 
     def _factor_jacobian(
-        self, case: PowerFlowCase, holds_voltage: BoolArray, x: FloatArray, mutual: ComplexArray
+        self, case: PowerFlowCase, controls: "_VoltageControls", x: FloatArray, mutual: ComplexArray
     ) -> bool:
         blocks = (self._matrix.diagonal, self._matrix.off_diagonal)
-        is_changed = update_jacobian(case.model, x, mutual, case.is_energised, holds_voltage, case.anchor_bus, *blocks)
+        model, holds_voltage = controls.linearize_generation(x[1::2]), controls.holds_voltage
+        is_changed = update_jacobian(model, x, mutual, case.is_energised, holds_voltage, case.anchor_bus, *blocks)
         self._has_factors = self._matrix.refactor_matrix(is_changed | (not self._has_factors))
         return self._has_factors
 
@@ -117,13 +123,37 @@ class _VoltageControls:
     """Which buses hold their voltage, and the reactive generation of the others."""
 
     def __init__(self, case: PowerFlowCase, setpoint: FloatArray, options: ContingencyOptions) -> None:
-        self._options, self._is_energised = options, case.is_energised
+        self._case, self._options, self._is_energised = case, options, case.is_energised
+        self._voltage = self._previous_voltage = setpoint  # Of the last two calls of ``update_limits``.
         self.holds_voltage = case.is_energised & (case.q_max > case.q_min)
         self._generation = np.where(self.holds_voltage, 0.0, case.q_min)
         self._buses = buses = np.flatnonzero(self.holds_voltage)
         self._setpoint, self._q_min, self._q_max = setpoint[buses], case.q_min[buses], case.q_max[buses]
         self._side = np.zeros(len(buses), int)  # 1 at the upper limit, -1 at the lower one.
         self._return_count = np.zeros(len(buses), int)
+
+    def update_limits(self, voltage: FloatArray) -> None:
+        if compute_limits := self._case.compute_limits:
+            limits, self._previous_voltage, self._voltage = compute_limits(voltage), self._voltage, voltage.copy()
+            (self._q_min, self._q_max), self._generation = limits[:, self._buses], self._select_generation(limits)
+
+    def linearize_generation(self, voltage: FloatArray) -> Formulation:
+        """Return the model with further shunts, whose derivatives at ``voltage`` are those of the active limits."""
+        model, compute_limits = self._case.model, self._case.compute_limits
+        if not compute_limits:
+            return model
+        # A secant over the last step, because the derivative is infinite where a converter's range closes.
+        step = np.abs(self._voltage - self._previous_voltage).clip(_SLOPE_STEP_MIN_PU)
+        above, below = compute_limits(self._voltage + step), compute_limits(self._voltage - step)
+        slope = (self._select_generation(above) - self._select_generation(below)) / (2 * step)
+        susceptance = np.divide(slope, 2 * voltage, out=np.zeros_like(slope), where=self._is_energised)
+        return model._replace(shunt=model.shunt - 1j * susceptance)
+
+    def _select_generation(self, limits: FloatArray) -> FloatArray:
+        limits, buses = np.where(self.holds_voltage, 0.0, limits), self._buses
+        generation = limits.mean(axis=0)
+        generation[buses] = limits[(self._side > 0).astype(int), buses]
+        return generation
 
     def compute_errors(self, voltage: FloatArray, demand: FloatArray) -> FloatArray:
         errors, buses = (demand - self._generation) * self._is_energised, self._buses

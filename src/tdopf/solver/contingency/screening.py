@@ -7,6 +7,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
+from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.model.islands import label_islands
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.transmission import compute_consumer_load
@@ -24,7 +25,8 @@ from tdopf.solver.transmission_only import solve_transmission
 class OutageScreener:
     def __init__(self, point: OperatingPoint, options: ContingencyOptions = DEFAULT_CONTINGENCY_OPTIONS) -> None:
         self._network, self._options = replace(point.network, dc_lines=None), options
-        self._sources = list_sources(point)
+        self._sources, self._point = list_sources(point), point
+        self._voltage_dependent_sources = list_voltage_dependent_limits(point.network).source
         self._topology = Topology(self._network, self._sources)
         self._reserves = UnitReserves(self._network.generators, self._sources, label_islands(self._network))
         model = build_formulation(self._network)
@@ -88,6 +90,12 @@ class OutageScreener:
         def sum_by_bus(values: FloatArray) -> FloatArray:
             return np.bincount(sources.bus[is_running], values[is_running], len(model.load)) / self._network.base_mva
 
+        def compute_limits(voltage_pu: FloatArray) -> FloatArray:
+            limits_mvar = np.array([sources.q_min_mvar, sources.q_max_mvar])
+            rows = self._voltage_dependent_sources
+            limits_mvar[:, rows] = compute_reactive_ranges(self._point.network, voltage_pu)[:, rows]
+            return np.array([sum_by_bus(limit_mvar) for limit_mvar in limits_mvar])
+
         model = model._replace(load=model.load - sum_by_bus(sources.p_mw))
         for bus, power_mva in self._list_branch_loads(outage):
             model.load[bus] -= power_mva / self._network.base_mva
@@ -98,8 +106,9 @@ class OutageScreener:
             if (buses := remove_branch_shunts(self._network, np.array([outage.row])).buses) is not self._network.buses:
                 model = model._replace(shunt=build_formulation(replace(self._network, buses=buses)).shunt)
         weight = sum_by_bus(reserve_mw)
-        limits = (sum_by_bus(sources.q_min_mvar), sum_by_bus(sources.q_max_mvar))
-        return PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
+        limits = compute_limits(self._base_voltage_pu)
+        case = PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
+        return replace(case, compute_limits=compute_limits) if len(self._voltage_dependent_sources) else case
 
     def _find_violations(
         self, solution: PowerFlowSolution, is_energised: BoolArray, is_running: BoolArray, reserves_mw: FloatArray

@@ -22,7 +22,7 @@ class Sources:
     bus: IntegerArray
     in_service: BoolArray
     p_mw: FloatArray
-    q_min_mvar: FloatArray  # At p_mw.
+    q_min_mvar: FloatArray  # At p_mw, and without the limits that depend on the voltage.
     q_max_mvar: FloatArray
     reserve_mw: FloatArray  # [(upward, downward), source]; positive for a source that can take the slack.
     other_end: IntegerArray  # The row of the same DC line's other converter; a generator's own row.

@@ -171,6 +171,12 @@ def evaluate_inequalities(
     for row in select_range(task, len(model.unit_index)):
         total = _sum_unit_power(model, model.unit_index[row], generation)
         values[model.unit_start + row] = model.unit_sign[row] * (total - model.unit_limit[row])
+    for row in select_range(task, len(model.reactive_variable)):
+        total = model.reactive_constant[row]
+        for axis in range(2):
+            value = x[model.reactive_variable[row, axis]]
+            total += (model.reactive_linear[row, axis] + model.reactive_quadratic[row, axis] * value) * value
+        values[model.reactive_start + row] = total
     for row in select_range(task, len(model.angle_terminal)):
         terminal = model.angle_terminal[row]
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal ^ 1]]
@@ -251,6 +257,10 @@ def subtract_inequality_gradient(
     for row, unit in enumerate(model.unit_index):
         for entry in range(model.member_start[unit], model.member_start[unit + 1]):
             generation[3 * model.unit_members[entry]] -= model.unit_sign[row] * weights[model.unit_start + row]
+    for row in range(len(model.reactive_variable)):
+        weight = weights[model.reactive_start + row]
+        for axis in range(2):
+            result[model.reactive_variable[row, axis]] -= weight * model.reactive_gradient[row, axis]
     for row, terminal in enumerate(model.angle_terminal):
         weight = weights[model.angle_start + row]
         result[2 * model.terminal_bus[terminal]] += weight
@@ -278,6 +288,11 @@ def multiply_inequality_jacobian(
     for row in select_range(task, len(model.unit_index)):
         total = _sum_unit_power(model, model.unit_index[row], generation)
         result[model.unit_start + row] = model.unit_sign[row] * total
+    for row in select_range(task, len(model.reactive_variable)):
+        total = 0.0
+        for axis in range(2):
+            total += model.reactive_gradient[row, axis] * dx[model.reactive_variable[row, axis]]
+        result[model.reactive_start + row] = total
     for row in select_range(task, len(model.angle_terminal)):
         terminal = model.angle_terminal[row]
         near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]

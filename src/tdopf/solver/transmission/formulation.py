@@ -8,11 +8,12 @@ A generator injects ``P + j (Q + q_per_p * P)``; at a fixed power factor its Q v
 generator rows, as ``converters.py`` describes.
 
 A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
-``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in five groups:
+``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in six groups:
 
     bound     sign * (x[variable] - limit)
     segment   is_cost * epigraph - slope . (P, Q) - intercept, for cost curves and capability curves
     unit      sign * (sum of P over the machines of a generating unit - limit)
+    reactive  constant + linear . (V, Q) + quadratic . (V^2, Q^2), for compensators and converters' current limits
     angle     limit - (angle at the terminal - angle at the opposite terminal)
     flow      1 - |power into the terminal|^2 / rating^2
 """
@@ -25,15 +26,22 @@ from numpy.typing import NDArray
 from scipy import sparse
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.converter_limits import VoltageDependentLimits, compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.model.transmission import Branches, Buses, TransmissionNetwork
 from tdopf.solver.transmission.converters import append_converters, compute_dc_gains
-from tdopf.solver.transmission.generator_model import FIXED_WIDTH_PU, GeneratorModel, build_generator_model
+from tdopf.solver.transmission.generator_model import (
+    FIXED_WIDTH_PU,
+    INTERIOR_WIDTH_PU,
+    GeneratorModel,
+    build_generator_model,
+)
 
 # Numba omits the negative-index check for unsigned indices.
 UnsignedArray = NDArray[np.uint32]
 
 # Equal voltage bounds are widened to this instead, since a bus without a free voltage can have a singular pivot block.
 VOLTAGE_WIDTH_MIN_PU = 1e-7
+_REDUNDANCY_TOLERANCE_PU = 1e-12  # A row that no point within the bounds violates by more is omitted.
 
 
 class Formulation(NamedTuple):
@@ -70,12 +78,19 @@ class Formulation(NamedTuple):
     unit_index: IntegerArray  # Per unit row.
     unit_sign: FloatArray
     unit_limit: FloatArray
+    reactive_generator: IntegerArray  # Ascending.
+    reactive_variable: IntegerArray  # [row, (V, Q)]
+    reactive_constant: FloatArray
+    reactive_linear: FloatArray
+    reactive_quadratic: FloatArray
+    reactive_gradient: FloatArray  # At a point; see ``linearize_reactive_limits``.
     angle_terminal: UnsignedArray
     angle_limit: FloatArray
     flow_terminal: UnsignedArray
     flow_weight: FloatArray  # 1 / rating^2
     segment_start: int  # Index in g of each group's first row.
     unit_start: int
+    reactive_start: int
     angle_start: int
     flow_start: int
     inequality_count: int
@@ -91,9 +106,10 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     segments = generators.segments
 
     lower, upper = _build_variable_bounds(network.buses, generators)
+    reactive, reactive_variable, is_implied = _build_voltage_dependent_rows(network, lower, upper)
     is_free = upper - lower > FIXED_WIDTH_PU
     limits = _interleave_columns(lower, upper)
-    bounds = np.flatnonzero(np.isfinite(limits) & np.repeat(is_free, 2))
+    bounds = np.flatnonzero(np.isfinite(limits) & np.repeat(is_free, 2) & ~is_implied.ravel())
 
     terminal_in_service = np.repeat(branches.in_service, 2)
     angle_limit = np.radians(_interleave_columns(branches.angle_max_deg, -branches.angle_min_deg))
@@ -110,7 +126,7 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     unit_rows = np.flatnonzero(np.isfinite(unit_limits))
     pairs = [(index, *pair) for index, unit in enumerate(units) for pair in combinations(unit.members, 2)]
 
-    groups = (bounds, segments.generator, unit_rows, angle_terminal, flow_terminal)
+    groups = (bounds, segments.generator, unit_rows, reactive.source, angle_terminal, flow_terminal)
     group_ends = np.cumsum([len(group) for group in groups]).tolist()
     return Formulation(
         lower=lower,
@@ -146,15 +162,22 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
         unit_index=unit_rows >> 1,
         unit_sign=1.0 - 2.0 * (unit_rows & 1),
         unit_limit=unit_limits[unit_rows],
+        reactive_generator=reactive.source,
+        reactive_variable=reactive_variable,
+        reactive_constant=reactive.constant,
+        reactive_linear=reactive.linear,
+        reactive_quadratic=reactive.quadratic,
+        reactive_gradient=np.full(reactive.linear.shape, np.nan),
         angle_terminal=angle_terminal.astype(np.uint32),
         angle_limit=angle_limit[angle_terminal],
         flow_terminal=flow_terminal.astype(np.uint32),
         flow_weight=1 / rating[flow_terminal] ** 2,
         segment_start=group_ends[0],
         unit_start=group_ends[1],
-        angle_start=group_ends[2],
-        flow_start=group_ends[3],
-        inequality_count=group_ends[4],
+        reactive_start=group_ends[2],
+        angle_start=group_ends[3],
+        flow_start=group_ends[4],
+        inequality_count=group_ends[5],
     )
 
 
@@ -183,6 +206,13 @@ def select_segment_pieces(model: Formulation, generation: FloatArray) -> Formula
     return model._replace(segment_slope=slope, segment_intercept=intercept)
 
 
+def linearize_reactive_limits(model: Formulation, x: FloatArray) -> Formulation:
+    """Return ``model`` with the ``reactive_gradient`` at ``x``."""
+    if not len(variables := model.reactive_variable):
+        return model
+    return model._replace(reactive_gradient=model.reactive_linear + 2 * model.reactive_quadratic * x[variables])
+
+
 def list_edges(model: Formulation) -> UnsignedArray:
     """Return the pairs of buses that the KKT matrix couples: of each branch, each DC line, then within the units."""
     dc_ends = np.column_stack([model.generator_bus[model.dc_generator], model.dc_to_bus])
@@ -204,6 +234,35 @@ def _build_variable_bounds(buses: Buses, generators: GeneratorModel) -> tuple[Fl
         build_side(-np.inf, buses.voltage_min_pu - widening, generators.lower),
         build_side(np.inf, buses.voltage_max_pu + widening, generators.upper),
     )
+
+
+@np.errstate(invalid="ignore")
+def _build_voltage_dependent_rows(
+    network: TransmissionNetwork, lower: FloatArray, upper: FloatArray
+) -> tuple[VoltageDependentLimits, IntegerArray, BoolArray]:
+    """Narrow ``lower`` and ``upper`` of each Q to what some voltage allows, and return the rows that cut those bounds.
+
+    Also return their variables, and [variable, side]: the bounds that they imply, which would be degenerate as rows.
+    """
+    rows, bus_variable_count = list_voltage_dependent_limits(network), 2 * len(network.buses.number)
+    variables = np.column_stack([2 * rows.bus + 1, q_variable := bus_variable_count + 3 * rows.source + 1])
+    ranges_mvar = [compute_reactive_ranges(network, bound[1:bus_variable_count:2]) for bound in (lower, upper)]
+    extremes = np.vstack(ranges_mvar)[:, rows.source] / network.base_mva
+    lowest, highest = extremes.min(axis=0), extremes.max(axis=0)
+    is_narrowed = np.column_stack([lowest > lower[q_variable], highest < upper[q_variable]])
+    lower[q_variable], upper[q_variable] = lowest, highest
+
+    # Each term is monotonic or concave, so it is smallest at a bound.
+    ends = np.array([lower[variables].clip([0.0, -np.inf]), upper[variables]])
+    smallest = rows.constant + ((rows.linear + rows.quadratic * ends) * ends).min(axis=0).sum(axis=1)
+    is_kept, is_implied = ~(smallest >= -_REDUNDANCY_TOLERANCE_PU), np.zeros((len(lower), 2), np.bool_)
+    limits_side = rows.linear[:, 1:] * [1, -1] >= 0
+    np.logical_or.at(is_implied, q_variable, is_kept[:, None] & limits_side & is_narrowed)
+
+    # The two rows of a compensator with a single susceptance would leave no interior.
+    widening = np.where(rows.linear[:, 1], np.fmax(INTERIOR_WIDTH_PU - (extremes[3] - extremes[2]), 0.0) / 2, 0.0)
+    rows = rows._replace(constant=rows.constant + widening)
+    return VoltageDependentLimits._make(column[is_kept] for column in rows), variables[is_kept], is_implied
 
 
 def _compute_terminal_admittances(branches: Branches) -> tuple[ComplexArray, ComplexArray]:

@@ -17,7 +17,7 @@ from tdopf.model.unit_ranges import list_unit_ranges
 from tdopf.solver.transmission.polygons import list_side_inequalities
 
 FIXED_WIDTH_PU = 1e-8  # A variable whose bounds are closer than this is fixed at their midpoint.
-_INTERIOR_WIDTH_PU = 1e-7  # Two opposite inequalities that are closer than this are moved apart.
+INTERIOR_WIDTH_PU = 1e-7  # Two opposite inequalities that are closer than this are moved apart.
 
 
 class Segments(NamedTuple):
@@ -105,12 +105,12 @@ def _build_units(generators: Generators, base_mva: float, p_range: FloatArray) -
         lowest, highest = p_range[rows].sum(axis=0)
         is_free = p_range[rows, 1] - p_range[rows, 0] > FIXED_WIDTH_PU
         can_bind = np.array([limits[0] > lowest + FIXED_WIDTH_PU, limits[1] < highest - FIXED_WIDTH_PU])
-        if limits[0] >= highest - _INTERIOR_WIDTH_PU:
+        if limits[0] >= highest - INTERIOR_WIDTH_PU:
             p_range[rows, 0] = p_range[rows, 1]
-        elif limits[1] <= lowest + _INTERIOR_WIDTH_PU:
+        elif limits[1] <= lowest + INTERIOR_WIDTH_PU:
             p_range[rows, 1] = p_range[rows, 0]
         elif can_bind.any() and is_free.any():
-            limits += np.array([-0.5, 0.5]) * max(_INTERIOR_WIDTH_PU - (limits[1] - limits[0]), 0.0)
+            limits += np.array([-0.5, 0.5]) * max(INTERIOR_WIDTH_PU - (limits[1] - limits[0]), 0.0)
             limits = np.where(can_bind, limits - p_range[rows[~is_free]].sum() / 2, [-np.inf, np.inf])
             units.append(Unit(rows[is_free].astype(np.int64), *limits))
     return units
@@ -131,7 +131,7 @@ def _build_polygons(
         if min(limits.max(axis=0).sum(), power[-1] - power[0]) <= FIXED_WIDTH_PU:
             continue
         slopes = sign[:, None] * compute_curve_slopes(points / base_mva, (power[:-1] + power[1:]) / 2)
-        widening = max(_INTERIOR_WIDTH_PU - limits.sum(axis=1).clip(0).min(), 0.0) / 2
+        widening = max(INTERIOR_WIDTH_PU - limits.sum(axis=1).clip(0).min(), 0.0) / 2
         for side in range(2):
             for lines in list_side_inequalities(power, limits[:, side], slopes[side], bounds[side] - FIXED_WIDTH_PU):
                 columns = [-lines[:, 0], np.full(len(lines), sign[side]), -lines[:, 1] - widening]

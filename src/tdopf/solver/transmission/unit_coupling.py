@@ -23,7 +23,7 @@ class UnitCoupling:
     def __init__(self, model: Formulation, factors: GeneratorFactors, weight: FloatArray) -> None:
         """Divide the machines' compliances in ``factors`` by ``d``. ``weight`` is per inequality."""
         compliance, unit, machines = factors.compliance[:, 0], model.member_pairs[:, 0], model.member_pairs[:, 1:]
-        unit_weight = np.bincount(model.unit_index, weight[model.unit_start : model.angle_start])
+        unit_weight = np.bincount(model.unit_index, weight[model.unit_start : model.reactive_start])
         divisor = 1 + unit_weight * np.add.reduceat(compliance[model.unit_members], model.member_start[:-1])
         self.convexified_count = int(np.count_nonzero(divisor < 0))  # Negative eigenvalues that the weights remove.
         self._compliance = compliance[machines].prod(axis=1) * (unit_weight / divisor)[unit]

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from dataclasses import replace
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
@@ -24,7 +23,6 @@ from tdopf.formats.codec import encode_value
 from tdopf.formats.result.contingencies import ContingencyReport, create_report
 from tdopf.formats.result.decoding import decode_transmission_solution
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, create_operating_point, list_outages
-from tdopf.model.converter_limits import select_solved_network
 from tdopf.model.ramps import remove_ramp_limits
 from tdopf.model.result import get_transmission_schemas
 
@@ -100,8 +98,7 @@ class ScreeningRunner:
         names = [f"{name}.parquet" for name in get_transmission_schemas(header.transmission.dc_lines is not None)]
         files = {name: await self._catalog.read_result_file(case, name) for name in names}
         solution = await asyncio.to_thread(decode_transmission_solution, header, files)
-        network = select_solved_network(header.transmission, remove_ramp_limits(forecast), solution)
-        return create_operating_point(header, replace(network, buses=forecast.transmission.buses), solution)
+        return create_operating_point(header, remove_ramp_limits(forecast), solution)
 
     def _list_workers(self) -> list[str]:
         membership = self._services.membership
