@@ -10,9 +10,16 @@
 
 **Cost.** That search, for the verdicts of grids with such curves.
 
-**Open.** The search is local. It still misses the peak, 10 MW wide, of the expected failure in `tests/solver/transmission/test_units_and_polygons.py`.
+That search missed a second peak, and in a further independent test 4 of 400 feasible cases with three jagged curves.
 
-**Test.** `tests/formats/powsybl/test_cgmes_reflex_corner.py`.
+**Second fix.** After a failure, `master/curve_branching.py` solves the case over the curves' convex hulls. If that is infeasible, the verdict holds.
+Otherwise it splits each violating machine's range at its deepest reflex corner, and solves the part with the hull's dispatch first.
+It stops at the first solution at which no split binds, because that is a local minimum of the whole problem, with valid prices.
 
-**Open.** In a further independent test, 4 of 400 feasible cases failed, each with three jagged curves. The cause is not traced; the diagnosis makes only
-one such search. `tests/formats/powsybl/test_cgmes_jagged_curves.py` has the expected failure.
+**Check.** 900 random networks had one to four jagged curves, some in a unit. 29 failed without the search, and it solves 15 of them.
+With the first solve made to fail, it solves all 584 of 1,200 cases that have a known feasible point, in a median of 3 further solves and at most 14.
+
+**Cost.** A failure on a grid with such a curve takes at least one more solve, unless a feeder is infeasible by itself.
+A case that the first solve publishes can still be a dearer local minimum.
+
+**Test.** `tests/formats/powsybl/test_cgmes_reflex_corner.py` and `test_cgmes_jagged_curves.py`; `tests/solver/transmission/test_curve_branching.py`.

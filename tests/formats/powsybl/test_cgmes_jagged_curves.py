@@ -6,7 +6,6 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
-from tdopf.solver.interface import InfeasibleError
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
 
@@ -18,7 +17,6 @@ CURVES = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="the search ends at a local minimum of the violation")
 def test_reactive_load_within_the_curves_is_feasible(tmp_path):
     model = CgmesModel()
     model.update("G1", {"minQ": -1, "maxQ": 1}, "EQ")

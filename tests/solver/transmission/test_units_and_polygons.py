@@ -104,13 +104,7 @@ def test_slack_follows_its_segment_across_a_reflex_corner():
     np.testing.assert_allclose(reset_piece_slacks(problem.evaluate_point(end)).slack_residual[rows], [0, 0], atol=1e-12)
 
 
-@pytest.mark.parametrize(
-    "range_mw",
-    [
-        (118, 122),
-        pytest.param((10, 160), marks=pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="local verdict")),
-    ],
-)
+@pytest.mark.parametrize("range_mw", [(118, 122), (10, 160)])
 def test_reactive_power_at_a_second_peak_of_a_polygon_is_found(range_mw):
     network = NETWORK_VARIANTS["unlimited_branches"](create_network())
     network = update_rows(network, "generators", slice(1, None), q_max_mvar=0)
