@@ -158,3 +158,12 @@ def test_full_gateway_disk_makes_a_grid_upload_unavailable_instead_of_invalid(tm
     with pytest.raises(OSError, match="No space") as raised:
         unpack_grid_bundle(tmp_path / "bundle", tmp_path / "files")
     assert describe_error(raised.value).status_code == 503
+
+
+def test_deleted_grid_is_restored_onto_full_disks_that_still_hold_its_blobs(cluster, client, grid, tmp_path):
+    digest = publish_forecast(client, grid, 0).summary.digest
+    run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
+    with fill_disks(cluster, "storage-0", "storage-1"):
+        client.delete_grid(grid)
+        run_tdopf("cluster", "restore", tmp_path / "backup", "--grid", grid, "--data-dir", cluster.path)
+        assert client.get_result(grid).summary.digest == digest

@@ -34,7 +34,7 @@ from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_repla
 from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import cancel_tasks, map_concurrently
 from tdopf.model.errors import InputError
 
@@ -103,7 +103,11 @@ async def restore_backup(
     async def write_blob(ref: BlobRef) -> None:
         with suppress(BlobNotFoundError):
             data = await read_blob(ref)
-            await (context.blobs.put(data) if ref in mirrored_refs else context.blobs.put_stripe(data, ref.digest))
+            try:
+                await (context.blobs.put(data) if ref in mirrored_refs else context.blobs.put_stripe(data, ref.digest))
+            except StorageUnavailableError:  # A full disk refuses even a blob that it holds.
+                if await context.blobs.retain([ref]):
+                    raise
         report_progress(next(counter), len(refs))
 
     store = GridStore(context.etcd, context.blobs)
