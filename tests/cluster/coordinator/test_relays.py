@@ -1,14 +1,17 @@
 """Rounds through relays, in virtual time."""
 
+import asyncio
 from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import EXECUTE_WORK, WorkReply, WorkRequest
 from tdopf.cluster.relay.node import merge_replies
+from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.formats.codec import decode_value
 from tests.support.simulated_cluster import GRID_ID, replace_numerics, run_at_round, simulate, start_warm_cluster
 
@@ -122,3 +125,24 @@ def test_replies_with_different_tags_are_not_merged():
     tag = RoundTag(CaseTag("grid", 1, "case", 1, 1), 2, 1e-3, 1.0, "digest")
     with pytest.raises(ValueError, match="barrier"):
         merge_replies([WorkReply(tag, np.ones((1, 1))), WorkReply(replace(tag, barrier=1e-2), np.ones((1, 1)))], 0.0)
+
+
+@simulate
+async def test_renamed_failure_domains_keep_their_relays_and_a_lost_one_is_silent_under_its_new_name():
+    cluster, leader, _ = await start_relayed_cluster()
+    membership = leader.membership
+    monitor = asyncio.create_task(monitor_domains(membership, membership._context.rpc))
+    await asyncio.sleep(1)
+    expected = {name: membership.get_relay(name) for name in cluster.names}
+    domains = sorted(membership.reachable_relays)
+    new_names = dict(zip(domains, [*domains[1:], "new"], strict=True))
+    nodes = [replace(node, failure_domain=new_names[node.failure_domain]) for node in membership.config.nodes]
+    membership._context.config = replace(membership.config, nodes=tuple(nodes))
+    await asyncio.sleep(10)
+    assert {name: membership.get_relay(name) for name in cluster.names} == expected
+    for node in nodes:
+        if node.failure_domain == domains[1]:
+            cluster.pause_worker(node.name, 60)
+    await asyncio.sleep(1)
+    assert membership.silent_domains == {domains[1]}
+    await cancel_tasks([monitor])

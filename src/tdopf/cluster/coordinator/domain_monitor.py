@@ -43,6 +43,8 @@ async def monitor_domains(membership: Membership, rpc: RpcClient) -> None:
         for probe_index in itertools.count():
             if probe_index % _PROBES_PER_REFRESH == 0:
                 domains |= list_domain_probes(membership.config, membership.list_live_nodes())
+                for domain in domains.keys() - {node.failure_domain for node in membership.config.nodes}:
+                    del domains[domain], unanswered_counts[domain]
             for domain, probes in domains.items():
                 address, method = probes[unanswered_counts[domain] % len(probes)]
                 unanswered_counts[domain] += 1

@@ -102,6 +102,9 @@ class Membership:
                         if name not in probes:
                             probes[name] = asyncio.create_task(self._probe_member(self._members[name]))
                     self.workers = {node.name: node for node in config.get_nodes(Role.WORKER)}
+                    self.reachable_relays = {
+                        nodes[name].failure_domain: name for name in self.reachable_relays.values()
+                    }
                     self._record_change()
                 for member in self._members.values():
                     member.check_unanswered_calls()
