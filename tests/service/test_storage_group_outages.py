@@ -173,6 +173,7 @@ def test_health_reports_missing_mirrors_until_the_grid_survives_the_other_groups
     def is_reported():
         return any("mirror" in problem and GRID_NAME in problem for problem in client.get_health().problems)
 
+    wait_until(lambda: cluster.run(is_mirrored) and not is_reported())
     for number in (0, 1):
         with disable_nodes(cluster, groups[number]):
             publish_next(client)

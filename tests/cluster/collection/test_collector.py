@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import signal
 import time
 from functools import partial
 from unittest.mock import AsyncMock
@@ -274,3 +275,18 @@ def test_failed_collection_is_a_problem_and_is_repeated_before_the_interval_ends
     status = CollectionStatus(1000.0, CollectionReport(attempted_at=50_000.0, error="no quorum"))
     assert list(status.find_problems()) == ["garbage collection failed: no quorum"]
     assert [is_collection_due(status, 21_600, now) for now in (50_599, 50_600)] == [False, True]
+
+
+async def test_collection_whose_process_is_paused_ends_with_an_error(cluster, context, monkeypatch):
+    async def start_paused_process(*arguments, **options):
+        child = await start_process(*arguments, **options)
+        child.send_signal(signal.SIGSTOP)
+        return child
+
+    start_process = asyncio.create_subprocess_exec
+    monkeypatch.setattr(asyncio, "create_subprocess_exec", start_paused_process)
+    monkeypatch.setattr("tdopf.cluster.runtime.process.ACTIVITY_POLL_SECONDS", 0.01)
+    async with NodeContext(cluster.directory, "storage-0") as node, asyncio.timeout(60):
+        await collect_garbage_if_due(node, 0.0, 0.0)
+    assert "exited with status -9" in (await read_collection_status(context.etcd)).report.error
+    await context.etcd.transact([], [Delete(keys.COLLECTION_REPORT)])
