@@ -10,7 +10,15 @@ from blake3 import blake3
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.storage.digest import HASH_BYTES
-from tdopf.cluster.storage.messages import GET_LOCAL_MARKS, READ_MARKS, Marks, merge_marks
+from tdopf.cluster.storage.messages import (
+    ADVANCE_MARKS,
+    GET_LOCAL_MARKS,
+    QUERY_TIMEOUT_SECONDS,
+    READ_MARKS,
+    REQUEST_TIMEOUT_SECONDS,
+    Marks,
+    merge_marks,
+)
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.filesystem.durability import create_directory, sync_path, write_durably
 from tdopf.filesystem.volatile_record import VolatileRecord
@@ -72,6 +80,15 @@ def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
     """
     majority = compute_majority(replica_count)
     return majority - 1 if has_own_marks else min(replica_count - 1, replica_count - majority + 1)
+
+
+async def synchronize_marks(config: ClusterConfig, rpc: RpcClient) -> list[int]:
+    """Store the marks of all reachable nodes on each; return the groups of which no majority took part."""
+    addresses = [node.address for node in config.get_nodes(Role.STORAGE)]
+    replies = await rpc.gather_replies(addresses, GET_LOCAL_MARKS, None, QUERY_TIMEOUT_SECONDS)
+    marks = merge_marks(*replies.values())
+    acknowledgements = await rpc.gather_replies(list(replies), ADVANCE_MARKS, marks, REQUEST_TIMEOUT_SECONDS)
+    return sorted(config.storage_groups.keys() - config.find_majority_groups(set(acknowledgements)))
 
 
 class MarkExchange:

@@ -30,6 +30,7 @@ from tdopf.cluster.runtime.token_replacement import (
     set_token_replacement,
 )
 from tdopf.cluster.runtime.upgrade import announce_upgrade
+from tdopf.cluster.storage.marks import synchronize_marks
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, pull_config, validate_successor
@@ -48,6 +49,7 @@ logger = logging.getLogger(__name__)
 _COMMAND_TIMEOUT_SECONDS = 30.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
+_STORAGE_TIMEOUT_SECONDS = 30.0
 
 
 async def stop_node(context: ClusterContext, node_name: str) -> None:
@@ -71,10 +73,13 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
     if needs_recovery := survey.needs_recovery(is_election_overdue=True):
         try:
             survey.check_feasibility(assurance)
+            has_log = any(probe.disk.has_entries for probe in survey.probes.values())
             if assurance is Assurance.LOSS_IS_ACCEPTED:
+                if has_log:
+                    await _synchronize_storage_groups(context)
                 await announce_upgrade(context)
             if needs_evidence:
-                if any(probe.disk.has_entries for probe in survey.probes.values()):
+                if has_log:
                     required_generations |= await read_newest_generations(context)
                 await set_token_replacement(context, is_pending=True)
             await recover_cluster(context.config, context.rpc, survey.probes, assurance)
@@ -94,6 +99,20 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
         await _replace_saved_tokens(context, {})
     if has_record:
         await set_token_replacement(context, is_pending=False)
+
+
+async def _synchronize_storage_groups(context: ClusterContext) -> None:
+    """A mark is written to and read from any one group, so each group needs all marks before an old log serves."""
+    deadline = time.monotonic() + _STORAGE_TIMEOUT_SECONDS
+    while len(context.config.storage_groups) > 1 and (numbers := await synchronize_marks(context.config, context.rpc)):
+        if time.monotonic() > deadline:
+            names = ", ".join(node.name for node in context.config.storage_groups[numbers[0]])
+            raise ClusterError(
+                f"cannot resume: storage group {numbers[0]} ({names}) has no writable majority, and may hold the only "
+                "record of a lost publication; start its nodes or, if their disks are lost, move them with "
+                "`cluster move-node --accept-data-loss`"
+            )
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 async def apply_edited_config(context: ClusterContext) -> list[str]:
