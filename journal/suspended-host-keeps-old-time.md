@@ -14,7 +14,7 @@ remembered time, so the latest is the right one. Under drift nothing tells which
 one host by 2 h: batches missed their deadlines for good, and health named the healthy host. The lower bound and health now use the host's own time.
 
 **Cost.** Until a majority agrees, timestamps and `stale` follow the monotonic clock that is furthest ahead. A peer's jump gives the same readings
-as the host's own suspension, which is the more common fault; 09ab128 was right for the first and wrong for the second. That has a strict expected failure.
+as the host's own suspension, which is the more common fault; 09ab128 was right for the first and wrong for the second. The host that jumps now [corrects its own time](clock-jump-of-a-peer-sets-stale.md).
 A 503 in place of the flag would send clients to the host that jumped. Using the smaller age would show an old result as fresh after a suspension.
 
 **Test.** `test_two_of_three_hosts_keep_one_time_after_both_clocks_of_one_have_stopped_or_drifted` in `tests/cluster/runtime/test_clock.py`.

@@ -20,17 +20,36 @@ def set_clock_error(host, error_seconds):
 
 
 @contextmanager
-def suspend_host(host):
-    """Stop the processes and the monotonic clock of ``host``, as in a virtual machine. Use it once for each host."""
+def _pause_processes(host):
     processes = host.list_processes()
     for process in processes:
         with suppress(psutil.NoSuchProcess):
             process.suspend()
-    start_time = time.monotonic()
     try:
         yield
     finally:
-        write_durably(host.path / "monotonic-error", str(start_time - time.monotonic()).encode())
         for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.resume()
+
+
+def _set_monotonic_error(host, error_seconds):
+    write_durably(host.path / "monotonic-error", str(error_seconds).encode())
+
+
+@contextmanager
+def suspend_host(host):
+    """Stop the processes and the monotonic clock of ``host``, as in a virtual machine. Use it once for each host."""
+    with _pause_processes(host):
+        start_time = time.monotonic()
+        try:
+            yield
+        finally:
+            _set_monotonic_error(host, start_time - time.monotonic())
+
+
+def advance_clocks(host, seconds):
+    """Make the wall clock and the monotonic clock of ``host`` jump together."""
+    with _pause_processes(host):
+        set_clock_error(host, seconds)
+        _set_monotonic_error(host, seconds)

@@ -25,5 +25,10 @@ def mark_as_original(data_directory: Path) -> None:
         write_durably(record_path, _read_origin_ctime(data_directory))
 
 
+def mark_as_copied(data_directory: Path) -> None:
+    """Make ``is_copied_directory`` true until the next ``mark_as_original``."""
+    write_durably(data_directory / _ORIGIN_CTIME_FILE_NAME)
+
+
 def _read_origin_ctime(data_directory: Path) -> bytes:
     return b"%d\n" % (data_directory / _ORIGIN_FILE_NAME).stat().st_ctime_ns

@@ -21,10 +21,12 @@ from tdopf.cluster.runtime.clock import (
     ClusterClock,
     TimeRange,
     compute_bounds,
+    undo_monotonic_jump,
     update_clock_state,
 )
 from tdopf.cluster.runtime.clock_history import ClockHistory, count_gap_seconds
 from tdopf.model.case_status import CaseKind, CaseStatus
+from tests.support.known_failures import mark_known_failure
 
 DAY = 86400.0
 START = 1.8e9
@@ -167,10 +169,45 @@ def test_deadline_ends_on_time_while_a_peers_time_is_ahead(is_batch, dating_offs
                 assert (is_past_deadline(batch) if is_batch else is_overdue(case)) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer's jump looks like this host's own suspension")
+def compare_after_step(errors, elapsed_seconds):
+    """Return the times of hosts a and b once both clocks of each have ``errors``, ``elapsed_seconds`` later for b."""
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    states = {name: replace(states[name], offset=error) for name, error in errors.items()}
+    peer_samples = {"a": ClockSample(create_reading(errors["a"]), errors["a"])}
+    states["b"] = undo_monotonic_jump(states["b"], peer_samples, elapsed_seconds)
+    exchange_clocks(states, errors | {"c": 0.0})
+    return list(map(get_cluster_time, states.values()))
+
+
 def test_jump_of_both_clocks_of_a_peer_makes_no_result_stale():
-    now = START + get_cluster_time(advance_both_clocks_of_a_peer(DAY))
-    assert get_stale_reason(GRID, create_finished_case(START), now) is None
+    for error in compare_after_step({"a": 0.0, "b": DAY}, DAY + 2):
+        assert get_stale_reason(GRID, create_finished_case(START), START + error) is None
+
+
+@pytest.mark.parametrize(
+    "pause_seconds",
+    [0, DAY / 2, 2 * DAY, pytest.param(DAY, marks=mark_known_failure("all readings equal those after a jump of b"))],
+)
+def test_paused_host_keeps_its_time_beside_a_suspended_one(pause_seconds):
+    assert compare_after_step({"a": -DAY, "b": 0.0}, pause_seconds + 2) == [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("errors", "publication_index"),
+    [([-60], 0), ([-60, -35], 0), ([-60, -35], 1), ([-35, -60], 1), ([-60, 0, -60], 0), ([0, -60], 0)],
+)
+def test_retention_period_of_a_single_clock_excludes_its_corrections(errors, publication_index):
+    """``errors`` has the days by which the clock is wrong in each hour. Then it is right."""
+    history = ClockHistory(START)
+    for hour, error in enumerate([*errors, 0]):
+        wall_time = START + hour * 3600 + error * DAY
+        history = history.add_reading(wall_time, 0.0).add_reading(wall_time + 3600, 3600.0)
+    case = create_finished_case(START + publication_index * 3600 + errors[publication_index] * DAY + 1800)
+    for age_days in (29, 31):
+        assert apply_retention(GRID, case, START + age_days * DAY, history.corrections).result_expired == (
+            age_days > 30
+        )
 
 
 def test_resumed_host_without_a_majority_has_no_upper_bound_in_the_past():

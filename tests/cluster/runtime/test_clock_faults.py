@@ -13,8 +13,8 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, fetch_clock_state
 from tdopf.cluster.runtime.clock_history import read_clock_history
 from tdopf.cluster.transport.method import RpcError
-from testbed.clocks import enable_clock_faults, set_clock_error
-from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
+from testbed.clocks import advance_clocks, enable_clock_faults, set_clock_error, suspend_host
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until, wait_until_async
 from testbed.deployment import start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history
 from tests.support.known_failures import mark_known_failure
@@ -49,8 +49,10 @@ def test_jump_of_a_single_machines_clock_deletes_no_result(tmp_path, monkeypatch
         wait_until(lambda: not cluster.run(lambda context: is_kept(context, 1e-6)))
 
 
-@mark_known_failure("a read cannot tell a corrected clock from the passage of time")
-def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "was_right", [True, pytest.param(False, marks=mark_known_failure("a first correction looks like a suspension"))]
+)
+def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable(tmp_path, monkeypatch, was_right):
     async def publish_and_correct_clock(context):
         grid = GridDriver(context)
         await grid.register_model()
@@ -62,33 +64,65 @@ def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable
             await collect_garbage(context, 0.0)
         set_clock_error(cluster, 0.0)
         await collect_garbage(context, 0.0)
+        await wait_until_async(partial(has_true_time, context))
         return await grid.reload_case(case)
 
+    async def has_true_time(context):
+        await fetch_clock_state(context)
+        return abs(CLUSTER_CLOCK.get_time() - time.time()) < 60
+
     enable_clock_faults(monkeypatch)
+    monkeypatch.setattr(CLUSTER_CLOCK, "state", None)
     with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        if not was_right:
+            cluster.stop()
+            (cluster.path / "clock-state").unlink(missing_ok=True)
+            set_clock_error(cluster, -60 * DAY)
+            cluster.start()
         assert not cluster.run(publish_and_correct_clock).result_expired
 
 
-def test_time_stays_right_after_both_supervisors_restart_without_agreement(tmp_path, monkeypatch):
-    def read_states():
-        async def read_state(context, name):
-            with suppress(RpcError):
-                return await context.rpc.call(context.config.get_host(name).address, GET_CLOCK_STATE, None, timeout=60)
+def read_states(deployment):
+    async def read_state(context, name):
+        with suppress(RpcError):
+            return await context.rpc.call(context.config.get_host(name).address, GET_CLOCK_STATE, None, timeout=60)
 
-        return [deployment.get_host(name).run(partial(read_state, name=name)) for name in "ab"]
+    return [deployment.get_host(name).run(partial(read_state, name=name)) for name in "ab"]
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_two_of_three_hosts_regain_the_true_time_after_both_clocks_of_one_fail(tmp_path, monkeypatch, is_suspended):
+    def has_true_time(state):
+        return not state.has_agreement and abs(state.sent_at + state.offset + state.peer_lead_seconds - time.time()) < 2
 
     enable_clock_faults(monkeypatch)
     with start_deployment(tmp_path, roles=INFRASTRUCTURE_ROLES) as deployment:
+        wait_until(lambda: all(state and len(state.host_errors) == 3 for state in read_states(deployment)))
+        deployment.get_host("c").stop()
+        host = deployment.get_host("b")
+        if is_suspended:
+            with suspend_host(host):
+                start_time = time.monotonic()
+                time.sleep(8)
+                set_clock_error(host, start_time - time.monotonic())
+        else:
+            advance_clocks(host, DAY)
+        wait_until(lambda: all(state and has_true_time(state) for state in read_states(deployment)), timeout=30)
+
+
+def test_time_stays_right_after_both_supervisors_restart_without_agreement(tmp_path, monkeypatch):
+    enable_clock_faults(monkeypatch)
+    with start_deployment(tmp_path, roles=INFRASTRUCTURE_ROLES) as deployment:
         hosts = [deployment.get_host(name) for name in "abc"]
-        wait_until(lambda: all(state and state.has_agreement for state in read_states()))
+        wait_until(lambda: all(state and state.has_agreement for state in read_states(deployment)))
         wait_until(lambda: all(read_clock_history(host.path / "clock-state", 0.0).confirmed_offset for host in hosts))
         for host in hosts:
             host.stop()
         set_clock_error(hosts[0], 365 * DAY)
         for name in "ab":
             deployment.start_host(name)
-        wait_until(lambda: all(state and len(state.host_errors) == 2 for state in read_states()))
-        assert all(abs(time.monotonic() + state.offset - time.time()) < 60 for state in read_states())
+        wait_until(lambda: all(state and len(state.host_errors) == 2 for state in read_states(deployment)))
+        assert all(abs(time.monotonic() + state.offset - time.time()) < 60 for state in read_states(deployment))
 
 
 def test_node_on_a_former_machine_adopts_no_offset_of_its_successor(tmp_path, monkeypatch):

@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime import clock_exchange
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_RANGE, ClockState
+from tdopf.cluster.transport.method import UnavailableError
 from tdopf.cluster.transport.tasks import cancel_tasks
 from testbed.cluster import INFRASTRUCTURE_ROLES
 from testbed.deployment import start_deployment
@@ -60,6 +62,26 @@ def test_wrong_time_is_corrected_before_it_is_used(deployment, run_with_clock_er
     start_time = time.time()
     confirmed_time = run_with_clock_error(lambda _: CLUSTER_CLOCK.confirm_time(), error_seconds, is_confirmed)
     assert start_time - 2 <= confirmed_time <= time.time() + 2
+
+
+def test_host_with_a_wrong_clock_that_reaches_no_other_supervisor_learns_the_time(deployment, monkeypatch):
+    async def compare_clocks(context):
+        def call_unless_supervisor(address, *arguments, **options):
+            is_supervisor = address in [host.address for host in context.config.hosts]
+            return (AsyncMock(side_effect=UnavailableError) if is_supervisor else call)(address, *arguments, **options)
+
+        call, keeper = context.rpc.call, clock_exchange.ClockKeeper(context, "c")
+        monkeypatch.setattr(context.rpc, "call", call_unless_supervisor)
+        task = asyncio.create_task(keeper.compare_clocks_periodically())
+        async with asyncio.timeout(30):
+            while not (state := await keeper.get_state()).has_agreement:
+                await asyncio.sleep(0.1)
+        await cancel_tasks([task])
+        return state
+
+    with patch.object(time, "time", lambda: time.time_ns() / 1e9 - 7200):
+        state = deployment.run(compare_clocks)
+    assert abs(time.monotonic() + state.offset - time.time()) < 2
 
 
 def test_time_is_confirmed_without_one_host_but_not_without_two(deployment, run_with_clock_error):

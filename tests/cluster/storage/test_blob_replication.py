@@ -1,6 +1,7 @@
 import asyncio
 import os
 import resource
+from contextlib import suppress
 
 import pytest
 
@@ -256,7 +257,16 @@ async def test_collected_blob_that_is_written_again_reaches_the_replica_that_was
     await wait_for_replication(cluster, data)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blob with a tombstone needs a majority of holders")
+async def is_ready_after_repair(cluster, context, name, peer):
+    """Return whether ``name`` is ready once it has completed a repair pass with ``peer``."""
+    for marker in (os.urandom(100) for _ in range(2)):
+        request = WriteRequest(compute_blob_ref(marker), memoryview(marker))
+        await context.rpc.call(cluster.config.get_node(peer).address, WRITE_BLOB, request, timeout=30)
+        await wait_until_async(lambda marker=marker: name in list_holders(cluster, marker))
+    statuses = await context.get_node_statuses([cluster.config.get_node(name)])
+    return statuses[name] and statuses[name].is_ready
+
+
 async def test_ready_replica_has_a_rewritten_blob_although_another_holder_is_down(cluster, context):
     data, _ = await put_everywhere(cluster, context, 100)
     await sweep_everything(context)
@@ -267,6 +277,48 @@ async def test_ready_replica_has_a_rewritten_blob_although_another_holder_is_dow
     holders = list_holders(cluster, data)
     await asyncio.to_thread(cluster.start_node, "storage-0")
     assert "storage-2" in holders
+
+
+async def test_replica_is_not_ready_until_it_knows_whether_a_restarted_peers_blob_is_garbage(cluster, context):
+    data, _ = await put_everywhere(cluster, context, 100)
+    await sweep_everything(context)
+    await asyncio.to_thread(cluster.stop_node, "storage-2")
+    ref = await context.blobs.put(data)
+    await asyncio.to_thread(cluster.kill_node, "storage-1")
+    await asyncio.to_thread(cluster.wait_until_ready, "storage-1")
+    await asyncio.to_thread(cluster.stop_node, "storage-0")
+    await asyncio.to_thread(cluster.start_node, "storage-2", wait=False)
+    assert not await is_ready_after_repair(cluster, context, "storage-2", "storage-1")
+    await sweep_everything(context, [ref])
+    await wait_until_async(lambda: is_ready_after_repair(cluster, context, "storage-2", "storage-1"))
+    assert "storage-2" in list_holders(cluster, data)
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+async def test_replica_with_an_old_or_empty_disk_is_not_ready_beside_a_lagging_peer(cluster, context, is_empty):
+    old_disk = cluster.copy_disk("storage-1")
+    cluster.stop_node("storage-2")
+    await context.blobs.put(data := os.urandom(100))
+    for name in ("storage-0", "storage-1"):
+        cluster.stop_node(name)
+    cluster.restore_disk("storage-1", old_disk)
+    if is_empty:
+        cluster.erase_disk("storage-1")
+    cluster.start_node("storage-2", wait=False)
+
+    async def is_mark_stored():
+        with suppress(StorageUnavailableError):
+            await context.blobs.advance_mark("main", 0)
+            return True
+
+    for _ in range(2):
+        cluster.start_node("storage-1", wait=False)
+        await wait_until_async(is_mark_stored)
+        assert not await is_ready_after_repair(cluster, context, "storage-1", "storage-2")
+        cluster.stop_node("storage-1")
+    cluster.start_node("storage-0", wait=False)
+    cluster.start_node("storage-1")
+    await wait_for_replication(cluster, data)
 
 
 async def test_restart_of_a_peer_does_not_undo_a_collection_that_one_replica_missed(cluster, context):

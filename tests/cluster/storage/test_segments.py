@@ -176,7 +176,7 @@ async def test_scrub_finds_damage_that_the_page_cache_hides(tmp_path, monkeypatc
     store = BlobStore(tmp_path)
     (ref,) = write_blobs(store, create_writes(1))
     monkeypatch.setattr(os, "posix_fadvise", lambda *_: StoredCopy(tmp_path, ref).corrupt_byte())  # The disk's bytes.
-    repairer = Repairer(store, GroupCommitter(store), MarkStore(tmp_path / "marks"), None, list)
+    repairer = Repairer(store, GroupCommitter(store), MarkStore(tmp_path / "marks"), None, list, tmp_path)
     task = asyncio.create_task(repairer.run_scrub(3600.0, 1e9))
     try:
         await wait_until_async(lambda: repairer.suspect_blobs == {ref}, timeout=20)
@@ -189,7 +189,7 @@ async def test_consecutive_forecasts_do_not_stop_a_replica_that_is_catching_up(t
     monkeypatch.setattr("tdopf.cluster.storage.repair._MAX_CATCH_UP_PAUSE_SECONDS", 0.01, raising=False)
     store = BlobStore(tmp_path)
     committer, marks = GroupCommitter(store), MarkStore(tmp_path / "marks")
-    repairer = Repairer(store, committer, marks, None, list)
+    repairer = Repairer(store, committer, marks, None, list, tmp_path)
     node = StorageNode(store, committer, MarkExchange(marks, None, None, None, None), repairer)
     node.get_handlers(None, 0)[PAUSE_BACKGROUND_WORK](600.0)
     await asyncio.wait_for(repairer.gate.wait_until_open(), 20)

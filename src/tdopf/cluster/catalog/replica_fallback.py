@@ -112,7 +112,9 @@ class CaseFinder:
             check_correction_not_lost(grid, case)
         bounds, state = CLUSTER_CLOCK.get_bounds(), CLUSTER_CLOCK.state
         now = CLUSTER_CLOCK.get_time() if state and state.is_confirmed else bounds.latest
-        if (current := apply_retention(grid, case, bounds.earliest)) != apply_retention(grid, case, now):
+        corrections = CLUSTER_CLOCK.get_corrections()
+        current = apply_retention(grid, case, bounds.earliest, corrections)
+        if current != apply_retention(grid, case, now, corrections):
             raise _NoFinalRecordError  # No majority of clocks shows whether the period has ended.
         return current
 

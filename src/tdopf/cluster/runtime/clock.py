@@ -4,6 +4,7 @@ Each supervisor compares the clocks of all hosts. Its gateways and coordinators 
 advance it with the host's monotonic clock, so reading the time never blocks.
 """
 
+import math
 import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -18,6 +19,8 @@ from tdopf.cluster.config.schema import compute_majority
 CLOCK_TOLERANCE_SECONDS = 2.0
 # The magnitude of a bound that too few clocks support. It is finite because JSON has no infinity.
 UNBOUNDED_SECONDS = 1e11
+# The longest time from the start of a running supervisor's comparison of the clocks to the end of its next one.
+MAX_COMPARISON_INTERVAL_SECONDS = 5.0
 
 
 class TimeRange(NamedTuple):
@@ -38,6 +41,13 @@ class ClockSample(NamedTuple):
     confirmed_offset: float | None  # Its cluster time, if a majority of clocks has ever confirmed that.
 
 
+class ClockCorrection(NamedTuple):
+    """A forward jump of a wall clock that had been set back."""
+
+    readings: TimeRange  # What the clock showed from that setback to the jump.
+    error_seconds: float  # How far those readings were behind, at most.
+
+
 class ClockState(msgspec.Struct, frozen=True):
     """Cluster time as an offset from the monotonic clock, which all processes of a host share."""
 
@@ -48,6 +58,7 @@ class ClockState(msgspec.Struct, frozen=True):
     known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
     peer_lead_seconds: float = 0.0  # How far the latest time that an answering host remembers is ahead of ``offset``.
     sent_at: float | None = None  # On the sender's monotonic clock. Directory version 3 does not send it.
+    corrections: tuple[ClockCorrection, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
 
     @property
     def has_agreement(self) -> bool:
@@ -75,6 +86,29 @@ def compute_bounds(readings: Sequence[TimeRange], host_count: int) -> TimeRange:
     if len(readings) < majority:
         return UNBOUNDED_RANGE
     return TimeRange(lower[majority - 1], upper[majority - 1])
+
+
+def undo_monotonic_jump(
+    previous: ClockState, peer_samples: Mapping[str, ClockSample], elapsed_seconds: float
+) -> ClockState:
+    """Return ``previous`` with the peers' time, if this host's monotonic clock has jumped since that comparison.
+
+    It has if this host gained on every peer what it did not see elapse. After a pause of this host alone it has gained
+    nothing, and during a peer's suspension its comparisons continue, so that ``elapsed_seconds`` is small.
+    """
+    leads = {
+        name: previous.offset - sample.confirmed_offset
+        for name, sample in peer_samples.items()
+        if sample.confirmed_offset is not None
+    }
+    min_jump_seconds = max(elapsed_seconds - MAX_COMPARISON_INTERVAL_SECONDS, MAX_COMPARISON_INTERVAL_SECONDS)
+    if not (
+        previous.is_confirmed
+        and any(abs(previous.host_errors.get(name, math.inf)) <= CLOCK_TOLERANCE_SECONDS for name in leads)
+        and all(min_jump_seconds < lead <= elapsed_seconds + CLOCK_TOLERANCE_SECONDS for lead in leads.values())
+    ):
+        return previous
+    return ClockState(previous.offset - min(leads.values()), UNBOUNDED_RANGE, is_confirmed=True)
 
 
 def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockSample], host_count: int) -> ClockState:
@@ -136,6 +170,9 @@ class ClusterClock:
         now = time.monotonic() if self.state else time.time()
         earliest, latest = self.state.known_bounds if self.state else (0.0, 0.0)
         return TimeRange(now + earliest, now + latest)
+
+    def get_corrections(self) -> tuple[ClockCorrection, ...]:
+        return self.state.corrections if self.state else ()
 
     def get_min_age(self, timestamp: float) -> float:
         """Return a lower bound of the seconds since the past event that has ``timestamp``.

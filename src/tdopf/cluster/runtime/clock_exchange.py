@@ -9,16 +9,18 @@ from types import NoneType
 
 import msgspec
 
-from tdopf.cluster.config.schema import HostConfig, Role, compute_majority
+from tdopf.cluster.config.schema import Address, HostConfig, Role, compute_majority
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.clock import (
     CLOCK_TOLERANCE_SECONDS,
     CLUSTER_CLOCK,
+    MAX_COMPARISON_INTERVAL_SECONDS,
     UNBOUNDED_RANGE,
     ClockSample,
     ClockState,
     TimeRange,
     compute_bounds,
+    undo_monotonic_jump,
     update_clock_state,
 )
 from tdopf.cluster.runtime.clock_history import read_clock_history, write_clock_history
@@ -67,7 +69,8 @@ class ClockKeeper:
     async def get_state(self) -> ClockState:
         await self._has_state.wait()
         assert self._state is not None
-        return msgspec.structs.replace(self._state, sent_at=time.monotonic())
+        corrections = self._history.corrections if len(self._context.config.hosts) == 1 else ()
+        return msgspec.structs.replace(self._state, sent_at=time.monotonic(), corrections=corrections)
 
     async def compare_clocks_periodically(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -87,9 +90,15 @@ class ClockKeeper:
             await asyncio.sleep(_get_interval(self._state))
 
     async def _update_state_periodically(self) -> None:
+        start_time = time.monotonic()
         while True:
             hosts = [host for host in self._context.config.hosts if host.name != self._host_name]
+            previous_start_time, start_time = start_time, time.monotonic()
             samples = await _sample_clocks(self._context, hosts)
+            if time.monotonic() - start_time > MAX_COMPARISON_INTERVAL_SECONDS:  # A sample may precede a jump.
+                start_time, samples = time.monotonic(), await _sample_clocks(self._context, hosts)
+            if self._state:
+                self._state = undo_monotonic_jump(self._state, samples, time.monotonic() - previous_start_time)
             samples[self._host_name] = _create_sample(time.monotonic(), self.read_clocks())
             self._state = update_clock_state(self._state, samples, len(hosts) + 1)
             self._has_state.set()
@@ -185,16 +194,19 @@ async def _is_time_confirmed(context: ClusterContext) -> bool:
 
 
 async def _sample_clocks(context: ClusterContext, hosts: list[HostConfig]) -> dict[str, ClockSample]:
-    samples = {}
+    """One of a host's storage nodes gives its wall clock if its supervisor does not answer."""
 
-    async def sample_clock(host: HostConfig) -> None:
+    async def sample_clock(address: Address) -> ClockSample | None:
         with suppress(RpcError):
             start_time = time.monotonic()
-            reading = await context.rpc.call(host.address, READ_CLOCKS, None, timeout=_TIMEOUT_SECONDS)
-            samples[host.name] = _create_sample(start_time, reading)
+            reading = await context.rpc.call(address, READ_CLOCKS, None, timeout=_TIMEOUT_SECONDS)
+            return _create_sample(start_time, reading)
+        return None
 
-    await asyncio.gather(*map(sample_clock, hosts))
-    return samples
+    supervisors = {host.name: host.address for host in hosts}
+    nodes = {node.host: node.address for node in context.config.get_nodes(Role.STORAGE) if node.host in supervisors}
+    samples = await asyncio.gather(*map(sample_clock, (*nodes.values(), *supervisors.values())))
+    return {name: sample for name, sample in zip((*nodes, *supervisors), samples, strict=True) if sample}
 
 
 def _create_sample(start_time: float, reading: ClockReading) -> ClockSample:

@@ -132,6 +132,11 @@ class BlobStore:
             if len(self._use_times) > _MAX_USE_TIMES:
                 _, self._default_use_time = self._use_times.popitem(last=False)
 
+    def get_use_age(self, ref: BlobRef) -> float | None:
+        """Return the seconds since a client last wrote or retained ``ref``, if this process remembers that."""
+        use_time = self._use_times.get(ref.digest)
+        return None if use_time is None else time.monotonic() - use_time
+
     def retain_blob(self, ref: BlobRef) -> bool:
         """Record a use of ``ref``, and return whether an intact copy is durably stored."""
         self.record_use(ref)
@@ -147,6 +152,9 @@ class BlobStore:
     def list_tombstones(self, bucket: int) -> Set[str]:
         """Return the digests that a recent sweep has deleted, and that no later one has found live."""
         return self._tombstones.list_digests(bucket)
+
+    def read_deletion_times(self, bucket: int) -> dict[str, float]:
+        return self._tombstones.read_deletion_times(bucket)
 
     def _delete_unused_blobs(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> Iterator[str]:
         unreferenced = [ref for ref in self.log.index.list_bucket(bucket) if ref.digest not in live_digests]

@@ -117,6 +117,7 @@ REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 # Copies the blobs from the peers at once, if all of them fit within a part of the reserve.
 COPY_BLOBS = Method("storage.copy_blobs", list[BlobRef], NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
+GET_USE_AGES = Method("storage.get_use_ages", list[BlobRef], list[float | None])
 CHECK_WRITABLE = Method("storage.check_writable", NoneType, NoneType)  # Refused while the disk is full.
 GET_BUCKET_CHECKSUMS = Method("storage.get_bucket_checksums", NoneType, list[int])
 LIST_BUCKET = Method("storage.list_bucket", int, list[BlobRef])

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from tdopf.cluster.config.schema import Address, ClusterConfig, Role
+from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS, ClockReading
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage import messages
 from tdopf.cluster.storage.compaction import run_compaction
@@ -50,6 +51,7 @@ class StorageNode:
             messages.COPY_BLOBS: self._repairer.copy_blobs,
             PAUSE_BACKGROUND_WORK: self._repairer.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
+            messages.GET_USE_AGES: lambda refs: list(map(self._store.get_use_age, refs)),
             messages.CHECK_WRITABLE: self._check_writable,
             messages.GET_BUCKET_CHECKSUMS: lambda _: [each.checksum for each in self._store.log.index.get_summaries()],
             messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.log.index.list_bucket, bucket),
@@ -58,6 +60,7 @@ class StorageNode:
             messages.READ_MARKS: self._read_marks,
             messages.READ_VERIFIED_MARKS: self._read_verified_marks,
             messages.READ_CLOCK: lambda _: messages.NodeTime(self._process_id, time.monotonic() - self._start_time),
+            READ_CLOCKS: lambda _: ClockReading(time.time(), None),
             messages.SWEEP_BUCKET: self._sweep_bucket,
         }
 
@@ -158,7 +161,7 @@ async def run_storage(context: NodeContext) -> None:
     store = BlobStore(context.data_directory, settings.min_free_bytes)
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
-    repairer = Repairer(store, committer, marks, context.rpc, get_peers)
+    repairer = Repairer(store, committer, marks, context.rpc, get_peers, context.data_directory)
     mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config, has_etcd_quorum)
     node = StorageNode(store, committer, mark_exchange, repairer)
     handlers = node.get_handlers(partial(context.directory.get_config, max_age_seconds=0.0), context.node.storage_group)

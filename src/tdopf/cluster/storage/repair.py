@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from itertools import chain
+from pathlib import Path
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.storage.capacity import GrowthEstimator
@@ -21,6 +22,7 @@ from tdopf.cluster.storage.marks import CATCH_UP_RETRY_SECONDS, MarkStore, count
 from tdopf.cluster.storage.messages import (
     BUCKET_COUNT,
     GET_BUCKET_CHECKSUMS,
+    GET_USE_AGES,
     LIST_BUCKET,
     LOCATE_BLOBS,
     PART_BYTES,
@@ -32,6 +34,7 @@ from tdopf.cluster.storage.reader import BlobReader
 from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.tasks import map_concurrently, wait_for_event
+from tdopf.filesystem.origin import is_copied_directory, mark_as_copied, mark_as_original
 
 logger = logging.getLogger(__name__)
 
@@ -53,13 +56,19 @@ class Repairer:
         marks: MarkStore,
         rpc: RpcClient,
         get_peers: Callable[[], list[Address]],
+        directory: Path,
     ) -> None:
         self._store = store
         self._committer = committer
         self._rpc = rpc
         self._get_peers = get_peers
         self._reader = BlobReader(rpc)
-        self._had_own_marks = marks.is_persisted
+        self._directory = directory
+        # Whether it has every blob that it acknowledged. After an empty start, a restart must not make that true.
+        self._has_own_blobs = marks.is_persisted and not is_copied_directory(directory)
+        if not marks.is_persisted:
+            with suppress(OSError):  # Such a disk stores no marks either.
+                mark_as_copied(directory)
         self._is_requested = asyncio.Event()
         # The state of each bucket in which the peers' additional blobs were all garbage, so it is not listed again.
         self._complete_buckets: dict[int, object] = {}
@@ -100,8 +109,9 @@ class Repairer:
                 await asyncio.to_thread(self._store.log.drop_missing_segments)
                 peers = self._get_peers()
                 counted_peers = await self._find_informed_peers(own_address)
-                reply_count = len(counted_peers & await self._find_missing_blobs(peers))
-                required_count = count_required_peers(len(peers) + 1, self._had_own_marks)
+                answering_peers, is_conclusive = await self._find_missing_blobs(peers)
+                reply_count = len(counted_peers & answering_peers)
+                required_count = count_required_peers(len(peers) + 1, self._has_own_blobs)
                 needs_more_peers = not self.has_copied_blobs and reply_count < required_count
                 outcomes = []
                 if self.suspect_blobs:
@@ -109,10 +119,11 @@ class Repairer:
                     outcomes = await self._repair_suspect_blobs()
                     counts = {"repaired_count": self.repaired_count, "missing_count": len(self.suspect_blobs)}
                     logger.info("repair pass finished", extra=counts)
-                self.has_copied_blobs |= not needs_more_peers and all(outcomes)
+                self.has_copied_blobs |= is_conclusive and not needs_more_peers and all(outcomes)
                 if self.has_copied_blobs:  # Catching up is not growth.
                     stored_bytes = sum(each.stored_bytes for each in self._store.log.index.get_summaries())
                     self.growth.record_size(time.monotonic(), stored_bytes)
+                    await asyncio.to_thread(mark_as_original, self._directory)
             except OSError as error:
                 logger.error("repair pass failed", extra={"error": str(error)})
             await wait_for_event(self._is_requested, CATCH_UP_RETRY_SECONDS if needs_more_peers else interval_seconds)
@@ -132,13 +143,17 @@ class Repairer:
 
     async def _find_informed_peers(self, own_address: Address) -> set[Address]:
         """Return the peers that list this node. Any other could still form a majority with the node's predecessor."""
-        if self.has_copied_blobs or self._had_own_marks:
+        if self.has_copied_blobs or self._has_own_blobs:
             return set(self._get_peers())
         replies = await self._rpc.gather_replies(self._get_peers(), LOCATE_BLOBS, [], REQUEST_TIMEOUT_SECONDS)
         return {peer for peer, reply in replies.items() if own_address in reply.replicas or not reply.replicas}
 
-    async def _find_missing_blobs(self, peers: list[Address]) -> set[Address]:
-        """Add what only ``peers`` hold to ``suspect_blobs``, and return those of them that answered throughout."""
+    async def _find_missing_blobs(self, peers: list[Address]) -> tuple[set[Address], bool]:
+        """Add what only ``peers`` hold to ``suspect_blobs``.
+
+        Return the peers that answered throughout, and False if only the others can tell whether some blob is garbage.
+        """
+        majority, is_conclusive = compute_majority(len(peers) + 1), True
         checksums = await self._rpc.gather_replies(peers, GET_BUCKET_CHECKSUMS, None, REQUEST_TIMEOUT_SECONDS)
         for bucket, summary in enumerate(self._store.log.index.get_summaries()):
             differing = {
@@ -152,12 +167,30 @@ class Repairer:
             listings = await self._rpc.gather_replies(list(differing), LIST_BUCKET, bucket, REQUEST_TIMEOUT_SECONDS)
             for peer in differing.keys() - listings.keys():
                 del checksums[peer]
-            majority = compute_majority(len(peers) + 1)
-            missing = await asyncio.to_thread(self._select_missing_blobs, bucket, listings.values(), majority)
+            select_blobs = partial(self._select_missing_blobs, bucket, listings.values())
+            missing, undecided = await asyncio.to_thread(select_blobs, majority), set[BlobRef]()
+            if not self.has_copied_blobs and (silent_count := len(peers) - len(checksums)):
+                undecided = set(await asyncio.to_thread(select_blobs, majority - silent_count)).difference(missing)
+                missing += await self._select_rewritten_blobs(bucket, list(undecided), list(listings))
+                undecided.difference_update(missing)
             self.suspect_blobs.update(missing)
-            if not missing and len(listings) == len(differing):
+            is_conclusive &= not undecided
+            if not (missing or undecided) and len(listings) == len(differing):
                 self._complete_buckets[bucket] = state
-        return set(checksums)
+        return set(checksums), is_conclusive
+
+    async def _select_rewritten_blobs(self, bucket: int, refs: list[BlobRef], peers: list[Address]) -> set[BlobRef]:
+        """Return those of ``refs`` that a client has used on one of ``peers`` since this replica deleted them."""
+        if not refs:
+            return set()
+        deletion_times, now = await asyncio.to_thread(self._store.read_deletion_times, bucket), time.time()
+        replies = await self._rpc.gather_replies(peers, GET_USE_AGES, refs, REQUEST_TIMEOUT_SECONDS)
+        return {
+            ref
+            for ages in replies.values()
+            for ref, age in zip(refs, ages, strict=True)
+            if age is not None and now - age > deletion_times.get(ref.digest, 0.0)
+        }
 
     def _select_missing_blobs(self, bucket: int, listings: Iterable[list[BlobRef]], majority: int) -> list[BlobRef]:
         """A blob with a tombstone is copied only if a majority holds it, as it does after any acknowledged write."""

@@ -27,13 +27,16 @@ class TombstoneStore:
         self._lock = threading.Lock()
 
     def list_digests(self, bucket: int) -> Set[str]:
+        return self.read_deletion_times(bucket).keys()
+
+    def read_deletion_times(self, bucket: int) -> dict[str, float]:
         with self._lock:
-            return self._read_times(bucket).keys()
+            return self._read_times(bucket)
 
     def record_sweep(self, bucket: int, live_digests: Set[str], deletions: Iterable[str]) -> list[str]:
         """Consume ``deletions`` and return its digests. No reader sees a deletion before its tombstone."""
         with self._lock:
-            deleted, stored, now = list(deletions), self._read_times(bucket), int(time.time())
+            deleted, stored, now = list(deletions), self._read_times(bucket), time.time()
             times = {
                 digest: deletion_time
                 for digest, deletion_time in (stored | dict.fromkeys(deleted, now)).items()
@@ -47,9 +50,9 @@ class TombstoneStore:
                 logger.warning("cannot store tombstones", extra={"error": str(error)})
             return deleted
 
-    def _read_times(self, bucket: int) -> dict[str, int]:
+    def _read_times(self, bucket: int) -> dict[str, float]:
         try:
-            return msgspec.msgpack.decode(self._get_path(bucket).read_bytes(), type=dict[str, int])
+            return msgspec.msgpack.decode(self._get_path(bucket).read_bytes(), type=dict[str, float])
         except (OSError, UnicodeDecodeError, msgspec.DecodeError):
             return {}
 
