@@ -31,6 +31,13 @@ def test_delay_of_the_commit_counts_unless_the_clocks_disagreed_at_the_arrival(r
     assert tracker.find_overdue_cases(grid, now=expiry) == list(grid.pending)
 
 
+def test_deadline_passes_while_the_monotonic_clock_stops_in_a_suspension():
+    tracker, grid = DeadlineTracker(), SimpleNamespace(pending=(SimpleNamespace(**TIMING, received_before=5000.0),))
+    tracker.observe_grid(grid, read_started=10.0, now=10.0, earliest_time=5002.0)
+    tracker.observe_grid(grid, read_started=11.0, now=11.0, earliest_time=8603.0)
+    assert tracker.find_overdue_cases(grid, now=11.0) == list(grid.pending)
+
+
 def test_restarted_process_uses_cluster_time():
     tracker = DeadlineTracker()
     tracker.observe_grid(PENDING, read_started=1.0, now=1.0, earliest_time=5091.0)

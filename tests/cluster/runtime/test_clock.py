@@ -17,6 +17,7 @@ from tdopf.cluster.catalog.transitions import Change, apply_retention, get_stale
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.clock import (
     CLUSTER_CLOCK,
+    UNBOUNDED_RANGE,
     ClockSample,
     ClusterClock,
     TimeRange,
@@ -310,3 +311,20 @@ def test_resumed_host_beside_a_dead_one_serves_no_expired_result():
         for age_days, is_expired in ((28, False), (31, True)):
             case = create_finished_case(START - age_days * DAY)
             assert apply_current_retention(GRID, case).result_expired == is_expired
+
+
+def test_batch_deadline_ends_after_a_reboot_without_half_of_the_hosts():
+    samples = dict.fromkeys("abc", ClockSample(create_reading(0.0), None))
+    batch = BatchRecord("batch", 1, None, START + 7, 90.0, stores_nodes=False)
+    with patch.object(CLUSTER_CLOCK, "state", update_clock_state(None, samples, host_count=6)):
+        for elapsed_seconds, expected in ((0, False), (DAY, True)):
+            with patch("tdopf.cluster.runtime.clock.time") as clocks:
+                clocks.monotonic.return_value = batch.created_at + elapsed_seconds
+                assert is_past_deadline(batch) == expected
+
+
+@pytest.mark.parametrize(("has_etcd_majority", "expected"), [(True, 0.0), (False, UNBOUNDED_RANGE.earliest)])
+def test_rebooted_minority_of_hosts_has_a_lower_bound_only_if_it_can_serve(has_etcd_majority, expected):
+    samples = {name: ClockSample(create_reading(error), None) for name, error in {"a": 0.0, "b": DAY, "c": DAY}.items()}
+    state = update_clock_state(None, samples, 7, has_etcd_majority=has_etcd_majority)
+    assert get_cluster_bounds(state).earliest == expected

@@ -9,10 +9,11 @@ from unittest.mock import patch
 import pytest
 
 from tdopf.cluster.collection.collector import collect_garbage
-from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
-from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, fetch_clock_state
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, ClusterClock
+from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, fetch_clock_state, follow_clock_state
 from tdopf.cluster.runtime.clock_history import read_clock_history
 from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.tasks import cancel_tasks
 from testbed.clocks import advance_clocks, enable_clock_faults, set_clock_error, suspend_host
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until, wait_until_async
 from testbed.deployment import start_deployment
@@ -80,6 +81,27 @@ def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable
             set_clock_error(cluster, -60 * DAY)
             cluster.start()
         assert not cluster.run(publish_and_correct_clock).result_expired
+
+
+def test_forecast_that_was_pending_during_a_suspension_is_overdue_at_the_first_read(tmp_path, monkeypatch):
+    async def read_after_suspension(context):
+        await fetch_clock_state(context)
+        task = asyncio.create_task(follow_clock_state(context))
+        grid = GridDriver(context)
+        await grid.register_model()
+        case = await grid.submit_case(0)
+        set_clock_error(cluster, DAY)
+        try:
+            with patch.object(time, "time", lambda: time.time_ns() / 1e9 + DAY):
+                return await grid.reload_case(case)
+        finally:
+            await cancel_tasks([task])
+
+    enable_clock_faults(monkeypatch)
+    for name, value in vars(ClusterClock()).items():
+        monkeypatch.setattr(CLUSTER_CLOCK, name, value)
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        assert cluster.run(read_after_suspension).status == "missed_deadline"
 
 
 def read_states(deployment):

@@ -84,6 +84,23 @@ def test_host_with_a_wrong_clock_that_reaches_no_other_supervisor_learns_the_tim
     assert abs(time.monotonic() + state.offset - time.time()) < 2
 
 
+def test_latest_that_became_stale_during_a_suspension_is_stale(deployment, run_with_clock_error):
+    async def publish_result(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.catalog.update_policy(grid.name, interval_seconds=2.0)
+        await grid.elect_leader()
+        return await grid.publish_case(await grid.submit_case(0))
+
+    async def read_stale_reason(context):
+        return (await GridDriver(context).catalog.get_latest(case.grid)).stale_reason
+
+    case = deployment.run(publish_result)
+    time.sleep(5)
+    assert deployment.run(read_stale_reason)
+    assert run_with_clock_error(read_stale_reason, case.finished_at - time.time(), True)
+
+
 def test_time_is_confirmed_without_one_host_but_not_without_two(deployment, run_with_clock_error):
     deployment.get_host("c").stop()
     assert run_with_clock_error(lambda _: CLUSTER_CLOCK.confirm_time(), 0, True)

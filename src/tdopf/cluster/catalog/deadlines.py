@@ -10,7 +10,8 @@ class DeadlineTracker:
 
     A case's age when it is first seen is measured to the lower bound of cluster time, so no minority of clocks ends it
     early. The age cannot be negative, nor exceed the time since the start of the last read that did not contain the
-    case. That limit omits a delay of the commit, so the deadline is also no later than ``received_before`` implies.
+    case. That limit omits a delay of the commit, and the monotonic clock omits a suspension, so the deadline is also no
+    later than ``received_before`` implies.
     """
 
     def __init__(self) -> None:
@@ -25,10 +26,10 @@ class DeadlineTracker:
         for case in grid.pending:
             age = min(max(earliest_time - case.accepted_at, 0.0), now - self._last_read_started)
             remaining_at_acceptance = case.deadline_seconds - (case.accepted_at - case.received_at)
-            remaining = remaining_at_acceptance - age
+            first_seen, expiry = known.get(case.case_id, (now, now + remaining_at_acceptance - age))
             if case.received_before is not None:
-                remaining = min(remaining, case.received_before + case.deadline_seconds - earliest_time)
-            current[case.case_id] = known.get(case.case_id, (now, now + remaining))
+                expiry = min(expiry, now + case.received_before + case.deadline_seconds - earliest_time)
+            current[case.case_id] = first_seen, expiry
         self._first_seen_and_expiry = current
         self._last_read_started = max(self._last_read_started, read_started)
 

@@ -161,6 +161,7 @@ class GridStore:
             marks = await self.get_marks()
             read_started = time.monotonic()
             item, tombstone = await self._read_grid_item(name)
+            await CLUSTER_CLOCK.confirm_time_after_jump()
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
                 check_against_mark(name, record, decode_tombstone(tombstone), marks)

@@ -97,6 +97,8 @@ class CaseFinder:
         grid, case = record.grid, record.case
         assert case is not None
         try:
+            await CLUSTER_CLOCK.refresh_time()
+            await CLUSTER_CLOCK.confirm_time_after_jump()
             mark, has_current_policy = await self._read_evidence(record)
         except (EtcdError, CatalogError) as error:
             raise _NoFinalRecordError from error

@@ -178,6 +178,7 @@ class StudyQueue:
         study = StudyName(grid.name, case_id)
         own_keys = [keys.format_case_key(*study), format_batch_key(grid.name, study.batch_id or "")]
         grid_item, *items = await read_checked_keys(self._etcd, [keys.GRIDS + grid.name, *own_keys])
+        await CLUSTER_CLOCK.confirm_time_after_jump()
         if grid_item is None or (record := decode_grid(grid_item)).id != grid:
             raise GridDeletedError(f"grid {grid.name!r} was deleted during this operation")
         conditions = [Compare.create_revision(grid_item.key, grid_item.create_revision)]

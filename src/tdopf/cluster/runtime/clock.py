@@ -58,6 +58,7 @@ class ClockState(msgspec.Struct, frozen=True):
     known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
     peer_lead_seconds: float = 0.0  # How far the latest time that an answering host remembers is ahead of ``offset``.
     sent_at: float | None = None  # On the sender's monotonic clock. Directory version 3 does not send it.
+    compared_at: float | None = None  # Likewise: when the comparison of the clocks began.
     corrections: tuple[ClockCorrection, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
 
     @property
@@ -111,13 +112,18 @@ def undo_monotonic_jump(
     return ClockState(previous.offset - min(leads.values()), UNBOUNDED_RANGE, is_confirmed=True)
 
 
-def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockSample], host_count: int) -> ClockState:
+def update_clock_state(
+    previous: ClockState | None, samples: Mapping[str, ClockSample], host_count: int, *, has_etcd_majority: bool = False
+) -> ClockState:
     """Move the previous cluster time as little as the new bounds require.
 
     So it stays right while the answering hosts disagree. A host that starts in that state takes over the time of a
     host that remembers an agreement. If none does, it takes the upper bound, which makes no later event look old.
     The known lower bound decreases only if a majority of clocks contradicts it. It ignores a peer's later time, which
     may come from a jump of that peer's clocks as well as from this host's suspension.
+
+    With ``has_etcd_majority``, the hosts of ``samples`` can serve although they may be no majority of all hosts. If
+    they remember no agreement, the lower bound is the time that all of them have reached.
     """
     readings = [sample.wall_offset for sample in samples.values()]
     bounds = compute_bounds(readings, host_count)
@@ -128,6 +134,8 @@ def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockS
     earliest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS
     if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:
         earliest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS)
+    elif not remembered and has_etcd_majority:
+        earliest = max(earliest, min(readings).earliest)
     # Both clocks of a suspended host can stop, so a remembered time is never an upper bound.
     known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.latest)
     peer_lead_seconds = bounds.clamp_time(max([offset, *confirmed_offsets])) - offset
@@ -141,6 +149,9 @@ class ClusterClock:
     def __init__(self) -> None:
         self.state: ClockState | None = None
         self.confirm_state: Callable[[], Awaitable[None]] | None = None  # Set while ``state`` is kept current.
+        self.refresh_state: Callable[[], Awaitable[None]] | None = None  # Likewise.
+        self._wall_offset = math.inf  # Of this host's wall clock from its monotonic clock, when last read.
+        self._wall_jump_time = -math.inf  # Monotonic.
         self._get_first_seen_time = lru_cache(maxsize=4096)(lambda _timestamp: time.monotonic())
 
     async def confirm_time(self) -> float:
@@ -157,6 +168,24 @@ class ClusterClock:
         """Call ``confirm_time`` if no majority has agreed on this host's time since it booted."""
         if self.is_unconfirmed():
             await self.confirm_time()
+
+    async def refresh_time(self) -> None:
+        """Call ``confirm_time`` if the hosts that answer are ahead, as after a suspension that stopped both clocks."""
+        if self.refresh_state:
+            await self.refresh_state()
+
+    async def confirm_time_after_jump(self) -> None:
+        """Call ``confirm_time`` if ``is_outdated``. Otherwise this sends no request."""
+        if self.is_outdated():
+            await self.confirm_time()
+
+    def is_outdated(self) -> bool:
+        """Return whether the wall clock has jumped ahead since ``state`` was measured, as it does in a suspension."""
+        previous_offset, self._wall_offset = self._wall_offset, time.time() - time.monotonic()
+        if self._wall_offset > previous_offset + CLOCK_TOLERANCE_SECONDS:
+            self._wall_jump_time = time.monotonic()
+        compared_at = self.state.compared_at if self.state else None
+        return compared_at is not None and compared_at < self._wall_jump_time
 
     def is_unconfirmed(self) -> bool:
         return self.state is not None and not self.state.is_confirmed
@@ -178,11 +207,13 @@ class ClusterClock:
         """Return a lower bound of the seconds since the past event that has ``timestamp``.
 
         A timestamp may include a peer's lead, which the bounds omit. As much of that lead counts as has elapsed since
-        the first call with ``timestamp``.
+        the first call with ``timestamp``. The lead of an unconfirmed time is unknown.
         """
         age_seconds = self.get_bounds().earliest - timestamp
         observed_seconds = time.monotonic() - self._get_first_seen_time(timestamp)
         lead_seconds = self.state.peer_lead_seconds if self.state else 0.0
+        if self.is_unconfirmed():
+            lead_seconds = math.inf
         return max(age_seconds, min(observed_seconds, age_seconds + lead_seconds), 0.0)
 
     def find_problems(self) -> list[str]:

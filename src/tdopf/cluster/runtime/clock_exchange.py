@@ -11,6 +11,7 @@ import msgspec
 
 from tdopf.cluster.config.schema import Address, HostConfig, Role, compute_majority
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
+from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import (
     CLOCK_TOLERANCE_SECONDS,
     CLUSTER_CLOCK,
@@ -32,6 +33,7 @@ _INTERVAL_SECONDS = 2.0
 _RETRY_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.0
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
+_REFRESH_TIMEOUT_SECONDS = 0.5
 _HISTORY_WRITE_INTERVAL_SECONDS = 60.0
 
 
@@ -100,7 +102,10 @@ class ClockKeeper:
             if self._state:
                 self._state = undo_monotonic_jump(self._state, samples, time.monotonic() - previous_start_time)
             samples[self._host_name] = _create_sample(time.monotonic(), self.read_clocks())
-            self._state = update_clock_state(self._state, samples, len(hosts) + 1)
+            members = self._context.config.get_nodes(Role.ETCD)
+            has_majority = sum(member.host in samples for member in members) >= compute_majority(len(members))
+            state = update_clock_state(self._state, samples, len(hosts) + 1, has_etcd_majority=has_majority)
+            self._state = msgspec.structs.replace(state, compared_at=start_time)
             self._has_state.set()
             await asyncio.sleep(_get_interval(self._state))
 
@@ -123,9 +128,15 @@ async def fetch_clock_state(context: ClusterContext) -> None:
 
 async def follow_clock_state(context: ClusterContext) -> None:
     CLUSTER_CLOCK.confirm_state = partial(_confirm_clock_state, context)
-    while True:
-        await asyncio.sleep(_get_interval(CLUSTER_CLOCK.state))
-        await fetch_clock_state(context)
+    refreshes = ReadBatcher[None, None](lambda _: _refresh_clock_state(context))
+    CLUSTER_CLOCK.refresh_state = partial(refreshes.read, None)
+    try:
+        while True:
+            await asyncio.sleep(_RETRY_SECONDS if CLUSTER_CLOCK.is_outdated() else _get_interval(CLUSTER_CLOCK.state))
+            await fetch_clock_state(context)
+    finally:
+        CLUSTER_CLOCK.refresh_state = None
+        await refreshes.close()
 
 
 async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple[TimeRange, ...]]:
@@ -161,10 +172,23 @@ def _request_member_clocks(context: ClusterContext) -> list[asyncio.Future[Clock
     return [context.rpc.call(host.address, READ_CLOCKS, None, timeout=2 * _TIMEOUT_SECONDS) for host in hosts]
 
 
+async def _refresh_clock_state(context: ClusterContext) -> list[None]:
+    """Reads need no supervisor, so this process keeps its time unless a majority of them answers."""
+    current_time = math.inf
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_REFRESH_TIMEOUT_SECONDS):
+            current_time = await measure_current_time(context)
+    if CLUSTER_CLOCK.get_time() + CLOCK_TOLERANCE_SECONDS < current_time < math.inf:
+        await _confirm_clock_state(context)
+    return [None]
+
+
 async def _confirm_clock_state(context: ClusterContext) -> None:
     try:
         async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
-            while len(context.config.hosts) > 1 and not await _is_time_confirmed(context):
+            while CLUSTER_CLOCK.is_outdated() or (
+                len(context.config.hosts) > 1 and not await _is_time_confirmed(context)
+            ):
                 await asyncio.sleep(_RETRY_SECONDS)
                 await fetch_clock_state(context)
     except TimeoutError:

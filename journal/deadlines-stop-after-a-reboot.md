@@ -1,0 +1,14 @@
+# No deadline passed after a power loss while half of the hosts were off
+
+**Found by** an independent test of the operator's commands.
+
+**Symptom.** The replica hosts returned before the hosts of workers. A forecast was published 21 s after its deadline, an overdue batch accepted a study, and an expired result was served.
+
+**Cause.** The lower bound of cluster time needs a majority of all hosts, or a remembered agreement, but serving needs only a majority of the etcd members' hosts.
+
+**Fix.** If those answer and no host remembers an agreement, the lower bound is the time that every answering host has reached. The deadlines of studies and batches also
+count the monotonic time since a process first saw them. Deletion still needs a majority of all hosts.
+
+**Cost.** If every running host's clock is ahead in that state, the cases that were pending before it end early.
+
+**Tests.** `test_batch_deadline_ends_after_a_reboot_without_half_of_the_hosts` and the next, in `tests/cluster/runtime/test_clock.py`.

@@ -1,0 +1,15 @@
+# Just after a suspension, a gateway called a stale result fresh
+
+**Found by** an independent test of request histories.
+
+**Symptom.** For up to 1.6 s after its resumption, it answered `stale: false` and served an expired result, unlike the other gateways.
+
+**Cause.** A read had its time confirmed only if something had been published during the suspension.
+
+**Fix.** A [jump of the wall clock](forecast-published-after-a-suspension.md) reveals most suspensions, but a virtual machine's pause can stop both clocks. So each
+request about a grid, each new leader and each study first reads the clocks of the etcd members' hosts. If their majority is ahead, it waits for the correction.
+
+**Cost.** One more round trip in a cluster of several hosts, which concurrent requests share. Without an answer from a majority of those supervisors, a
+request waits for up to 0.5 s, and then uses its host's time.
+
+**Test.** `test_latest_that_became_stale_during_a_suspension_is_stale` in `tests/cluster/runtime/test_outdated_clock.py`.
