@@ -102,7 +102,7 @@ def format_sample(sample: Sample) -> str:
     details = sample.reason or (
         f"{sample.iteration_count:4} iterations {sample.summary['gather_rounds']:4} rounds  "
         f"{'warm' if sample.summary['warm_started'] else 'cold'} {sample.summary['objective']:14.2f} $/h  "
-        f"{sample.operations.get('tap steps', 0)} tap steps"
+        f"{sample.operations.get('tap steps', 0)} tap steps  {' '.join(sample.summary['solve_path'])}"
     )
     return f"{sample.time} {sample.elapsed_seconds:7.2f} s  {details}"
 

@@ -6,7 +6,7 @@ import pytest
 
 from tdopf.solver.master.acceptance import is_step_acceptable
 from tdopf.solver.master.barrier_update import is_centered, lower_barrier, raise_barrier
-from tdopf.solver.master.recovery import choose_restoration_barrier
+from tdopf.solver.master.recovery import adapt_to_priced_limits, choose_restoration_barrier
 from tdopf.solver.master.residuals import Residuals
 from tdopf.solver.master.termination import Progress, Snapshot, Status, assess_iterate
 from tdopf.solver.options import DEFAULT_OPTIONS as OPTIONS
@@ -19,10 +19,10 @@ def create_snapshot(barrier=FINAL_BARRIER, objective=1000.0, **residuals):
     return Snapshot(SOLVED._replace(**residuals), objective, barrier, FINAL_BARRIER)
 
 
-def list_statuses(snapshots):
+def list_statuses(snapshots, options=OPTIONS):
     statuses, progress = [], Progress()
     for snapshot in snapshots:
-        status, progress = assess_iterate(snapshot, progress, OPTIONS)
+        status, progress = assess_iterate(snapshot, progress, options)
         statuses.append(status)
     return statuses
 
@@ -67,6 +67,13 @@ def test_cycle_leads_to_restorations_and_then_to_failure():
     cycle = [create_snapshot(1e-4, 1000.0, mismatch=1e-3), create_snapshot(1e-4, 990.0, mismatch=1e-2)]
     events = [status for status in list_statuses(cycle * 50) if status != Status.PROGRESSING]
     assert events[:3] == [Status.STALLED, Status.STALLED, Status.FAILED]
+
+
+@pytest.mark.parametrize(("mismatch", "expected"), [(1e-3, {8: Status.CYCLING, 17: Status.CYCLING}), (1e-6, {})])
+def test_drifting_objective_does_not_hide_a_cycle_off_the_central_path(mismatch, expected):
+    snapshots = [create_snapshot(objective=1000 - 1e-3 * index, mismatch=mismatch) for index in range(100)]
+    statuses = list_statuses(snapshots, adapt_to_priced_limits(OPTIONS))
+    assert {index: status for index, status in enumerate(statuses) if status != Status.PROGRESSING} == expected
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@ from tdopf.solver.master.device_recovery import find_failing_feeders
 from tdopf.solver.master.holding import compute_total_cost
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
+from tdopf.solver.master.search_budget import apply_search_budget, count_remaining_iterations
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Action, LoadSide, Reply
 
@@ -36,17 +37,22 @@ def confine_loads(
     """Move the converged ``iterate`` to an optimum with no load on a jump, or restore it if every attempt fails.
 
     A feeder tries each ``LoadSide``, then each again with device moves, until it converges without a new excess.
+    After one attempt has converged, the others are subject to the search budget.
     """
     saved, arguments = iterate.save_solution(), np.full(len(iterate.replies), LoadSide.INNER)
-    best_cost, best_arguments = math.inf, arguments
+    best_cost, best_arguments, retry_iteration_count = math.inf, arguments, 0
     while arguments.max() < len(LoadSide) * (1 + has_devices):
-        cost, needs_retry = _run_attempt(iterate, arguments, options, observe, monitor)
+        first_iteration = iterate.iteration_count
+        cost, needs_retry = _run_attempt(
+            iterate, arguments, options, observe, monitor, is_optional=best_cost < math.inf
+        )
         if cost < best_cost:
-            if not needs_retry.any():
+            retry_iteration_count = 2 * (iterate.iteration_count - first_iteration)  # With this attempt's repetition.
+            if not needs_retry.any() or count_remaining_iterations(iterate) < retry_iteration_count:
                 return
             best_cost, best_arguments = cost, arguments
         iterate.restore_solution(saved)
-        if not needs_retry.any():
+        if not needs_retry.any() or count_remaining_iterations(iterate) < retry_iteration_count:
             break
         arguments = arguments + needs_retry
     # A feeder cannot save a confined solution, so the cheapest attempt is repeated.
@@ -60,6 +66,8 @@ def _run_attempt(
     options: SolverOptions,
     observe: Observer | None,
     monitor: InfeasibilityMonitor | None,
+    *,
+    is_optional: bool = False,
 ) -> tuple[float, BoolArray]:
     """Return the total cost, which is infinite after a failure, and which feeders should try their next argument."""
     bus_index, is_confined = iterate.attachment.bus_index, np.zeros(len(arguments), bool)
@@ -68,7 +76,8 @@ def _run_attempt(
         while has_loads_on_jumps(iterate):  # A confined port stays confined, so this ends.
             is_confined |= iterate.replies[:, Reply.JUMP_PORT_COUNT] > 0
             iterate.recenter(options.rounding_barrier, Action.CONFINE, arguments)
-            follow_central_path(iterate, options, observe, monitor)
+            run_options = apply_search_budget(iterate, options) if is_optional else options
+            follow_central_path(iterate, run_options, observe, monitor)
     except ConvergenceError:
         is_failing = find_failing_feeders(iterate.replies, bus_index, iterate.master.voltage, iterate.options)
         is_failing &= is_confined
@@ -106,11 +115,11 @@ def has_excesses_near_band(iterate: CoupledIterate) -> bool:
 
 def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> bool:
     """Return whether ``LoadSide.BAND`` in the feeders with an excess lowers the cost. If not, restore ``iterate``."""
-    saved = iterate.save_solution()
+    if not count_remaining_iterations(iterate):
+        return False
+    saved, has_excess = iterate.save_solution(), iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0
     with suppress(ConvergenceError):
-        _confine_to_band(
-            iterate, iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, options, observe, InfeasibilityMonitor(options)
-        )
+        _confine_to_band(iterate, has_excess, options, observe, InfeasibilityMonitor(options), is_optional=True)
         if compute_total_cost(iterate) < compute_total_cost(saved):
             return True
     iterate.restore_solution(saved)
@@ -123,11 +132,14 @@ def _confine_to_band(
     options: SolverOptions,
     observe: Observer | None,
     monitor: InfeasibilityMonitor | None,
+    *,
+    is_optional: bool = False,
 ) -> None:
     sides = np.where(is_selected, LoadSide.BAND, LoadSide.INNER)
     while True:
         iterate.recenter(max(iterate.barrier, options.rounding_barrier), Action.CONFINE, sides)
-        follow_central_path(iterate, _limit_iterations(options), observe, monitor)
+        run_options = apply_search_budget(iterate, options) if is_optional else options
+        follow_central_path(iterate, _limit_iterations(run_options), observe, monitor)
         if not has_loads_on_jumps(iterate):
             return
 

@@ -1,0 +1,61 @@
+"""The searches for a cheaper solution share one iteration budget, and its end loses no result."""
+
+import json
+from dataclasses import replace
+
+import pytest
+
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.local.solve import solve_grid
+from tdopf.model.element_index import index_grid
+from tdopf.solver.options import DEFAULT_OPTIONS
+from testbed.grids import write_grid_directory
+from tests.solver import test_excess_prices, test_load_jumps
+from tests.solver.test_degraded_results import set_limits
+from tests.solver.test_documented_costs import create_device_grid
+from tests.solver.test_load_below_its_edge import CASE, SINGLE_LOAD_FEEDER
+
+
+def create_holding_case(directory):
+    return create_device_grid(directory, 0), None
+
+
+def create_held_limit_case(directory):
+    commands = ["New Generator.diesel bus1=town kv=12.47 kw=2000 pf=1"]
+    table = b"feeder,element,rating_scale,cost_per_mwh\nf0,line.main,0.315,\nf0,generator.diesel,,110\n"
+    return test_excess_prices.create_grid(directory, commands, overload_price_per_mvah=100), table
+
+
+def create_band_case(directory):
+    (directory / "case.m").write_text(CASE.replace("1.05 1;", "1 0.95;").replace("1.05 1]", "1.1 0.9]"))
+    (directory / "f.dss").write_text(SINGLE_LOAD_FEEDER)
+    write_grid_directory(directory, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss"}])
+    return set_limits(read_grid_directory(directory, process_count=1)), b"feeder,element,scale\n*,load.*,1.17\n"
+
+
+def create_load_side_case(directory):
+    test_load_jumps.create_grid(directory, (0.95, 1.05), 30)
+    (directory / "b.dss").write_text(test_load_jumps.NEIGHBOUR)
+    feeders = [{"feeder": name, "bus": 1, "model": f"{name}.dss", "source_ratio": 1} for name in "fb"]
+    write_grid_directory(directory, "case.m", feeders)
+    return set_limits(read_grid_directory(directory, process_count=1)), None
+
+
+@pytest.mark.parametrize(
+    "create_case", [create_holding_case, create_held_limit_case, create_band_case, create_load_side_case]
+)
+def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
+    grid, table = create_case(tmp_path)
+    forecast = parse_forecast(table, index_grid(grid)) if table else None
+
+    def list_iteration_counts(iteration_budget):
+        options = replace(DEFAULT_OPTIONS, search_work_limit=iteration_budget * len(grid.feeders))
+        files = solve_grid(grid, forecast, process_count=1, options=options)
+        return [int(entry.split(":")[-1]) for entry in json.loads(files["summary.json"])["solve_path"]]
+
+    run_count, *confinement_counts = list_iteration_counts(0)
+    required_count, unlimited_count = run_count + sum(confinement_counts), sum(list_iteration_counts(10_000))
+    assert required_count < unlimited_count
+    for iteration_budget in (run_count + 1, unlimited_count - 1):
+        assert sum(list_iteration_counts(iteration_budget)) <= iteration_budget + sum(confinement_counts)
