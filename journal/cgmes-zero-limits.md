@@ -7,7 +7,7 @@
 **Cause.** The importer dropped every limit that was not positive, although CIM allows "a positive value or zero". It took an equivalent's
 limits literally, although they contradicted its schedule.
 
-**Fix.** A flow limit of 0 applies like any other, so equipment that can exceed it is refused by name, and an open branch cannot return. A negative one is refused.
+**Fix.** A flow limit of 0 applies like any other, so equipment that can exceed it is refused by name, and an open branch cannot return. A negative one [counts as 0](cgmes-negative-limit-on-open-line.md).
 An equivalent whose two limits are 0 is fixed at its schedule, like one without limits, with a warning.
 
 **Cost.** A model whose exporter writes 0 for "no limit" is refused until those limits are removed. The file does not show which meaning is intended.
