@@ -321,6 +321,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
 [cgmes-outage-keeps-load](cgmes-outage-keeps-load.md),
 [cgmes-outage-keeps-shunts](cgmes-outage-keeps-shunts.md),
+[cgmes-positional-names](cgmes-positional-names.md),
 [cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
 [cgmes-single-bus-island](cgmes-single-bus-island.md),
 [cgmes-switch-classes](cgmes-switch-classes.md),
@@ -328,12 +329,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cgmes-zero-limits](cgmes-zero-limits.md),
 [circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),
 [circulating-flow-understated](circulating-flow-understated.md),
+[clock-jump-of-a-peer-sets-stale](clock-jump-of-a-peer-sets-stale.md),
 [collapsed-feeder-without-verdict](collapsed-feeder-without-verdict.md),
 [collected-report-is-committed](collected-report-is-committed.md),
 [collection-after-a-restoration](collection-after-a-restoration.md),
 [collection-between-renewal-and-commit](collection-between-renewal-and-commit.md),
 [collection-drops-screening](collection-drops-screening.md),
 [comparison-after-bus-insert](comparison-after-bus-insert.md),
+[comparison-of-padded-raw-branches](comparison-of-padded-raw-branches.md),
 [comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),
 [compensator-range-at-lowered-voltage](compensator-range-at-lowered-voltage.md),
 [competing-recoveries-never-finish](competing-recoveries-never-finish.md),
@@ -343,9 +346,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [confined-load-ignores-devices](confined-load-ignores-devices.md),
 [confined-loads-at-full-scale](confined-loads-at-full-scale.md),
 [continuation-after-like](continuation-after-like.md),
+[coordinator-keeps-renamed-domains](coordinator-keeps-renamed-domains.md),
+[corrected-single-clock-expires-results](corrected-single-clock-expires-results.md),
 [cut-link-refuses-absent-keys](cut-link-refuses-absent-keys.md),
 [cut-link-refuses-requests](cut-link-refuses-requests.md),
 [cut-link-stops-collections](cut-link-stops-collections.md),
+[deadlines-stop-after-a-reboot](deadlines-stop-after-a-reboot.md),
 [default-voltage-base](default-voltage-base.md),
 [displaced-neutral-without-verdict](displaced-neutral-without-verdict.md),
 [eased-test-criteria](eased-test-criteria.md),
@@ -364,6 +370,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [floating-neutral-not-reproduced](floating-neutral-not-reproduced.md),
 [floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
 [forecast-leaves-capability-curve](forecast-leaves-capability-curve.md),
+[forecast-published-after-a-suspension](forecast-published-after-a-suspension.md),
 [former-machine-keeps-running](former-machine-keeps-running.md),
 [full-disk-keeps-old-configuration](full-disk-keeps-old-configuration.md),
 [full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
@@ -381,6 +388,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [interrupted-move-skips-its-checks](interrupted-move-skips-its-checks.md),
 [interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
 [interrupted-resume-revives-token](interrupted-resume-revives-token.md),
+[interval-title-refused](interval-title-refused.md),
 [invalid-row-above-header](invalid-row-above-header.md),
 [island-ramps-up-unlimited](island-ramps-up-unlimited.md),
 [label-sets-etcd-version](label-sets-etcd-version.md),
@@ -409,6 +417,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [nonconvex-curve-breaks-ramp](nonconvex-curve-breaks-ramp.md),
 [note-with-commas-refused](note-with-commas-refused.md),
 [old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
+[old-replica-is-ready-beside-a-lagging-peer](old-replica-is-ready-beside-a-lagging-peer.md),
 [old-storage-disk-revives-token](old-storage-disk-revives-token.md),
 [omitted-causes](omitted-causes.md),
 [only-reachable-member-is-corrupt](only-reachable-member-is-corrupt.md),
@@ -433,7 +442,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [repeated-addition-adds-second-group](repeated-addition-adds-second-group.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
+[restoration-onto-full-disks](restoration-onto-full-disks.md),
 [results-dearer-than-documented](results-dearer-than-documented.md),
+[resumed-gateway-hides-stale](resumed-gateway-hides-stale.md),
 [resumed-host-ignores-deadlines](resumed-host-ignores-deadlines.md),
 [resumed-log-revives-token](resumed-log-revives-token.md),
 [returning-host-undoes-revocation](returning-host-undoes-revocation.md),

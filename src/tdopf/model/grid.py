@@ -77,6 +77,7 @@ class GridHeader:
     branch_labels: tuple[str, ...] = ()
     # The ascending numbers in bus_numbers of each bus that has several. The network has only the first.
     joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
+    open_bay_elements: tuple[str, ...] = ()  # Each gen.ROW and branch.ROW that open switches separate from its bus.
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,15 +1,26 @@
 """Names of generators and branches that, unlike row numbers, survive a change of the case's other rows."""
 
 import unicodedata
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import product
+from typing import NamedTuple
 
 from tdopf.model.transmission import TransmissionNetwork
 
+ORDINAL_CONDITION = "unless open or closed switches make K ambiguous"
 IDENTIFIER_FORMS = (
-    "a row number, its identifier or unique name in the transmission model, gen.BUS:K or branch.FROM-TO:K"
+    "a row number, its identifier or unique name in the transmission model, gen.BUS:K or branch.FROM-TO:K, "
+    + ORDINAL_CONDITION
 )
 _LISTED_NAME_COUNT = 5
+
+
+class SwitchingState(NamedTuple):
+    """The fields of ``GridHeader`` with these names."""
+
+    joined_bus_numbers: tuple[tuple[int, ...], ...]
+    open_bay_elements: tuple[str, ...]
 
 
 def normalize_name(name: str) -> str:
@@ -30,16 +41,15 @@ def select_usable_names(names: Sequence[str], subject: str, warnings: list[str])
 
 
 def list_generator_aliases(
-    network: TransmissionNetwork, names: Sequence[str], labels: Sequence[str] = ()
+    network: TransmissionNetwork, names: Sequence[str], labels: Sequence[str], switching: SwitchingState
 ) -> dict[str, str]:
     """Map ``gen.BUS:K``, the K-th generator of a bus, and each ``gen.NAME`` to ``gen.ROW``."""
-    buses = network.buses.number[network.generators.bus_index].tolist()
-    rows = {f"{bus}:{ordinal}": row for row, (bus, ordinal) in enumerate(_count_repeats(buses))}
-    return _format_aliases("gen", rows, names, labels)
+    buses = [(number,) for number in network.buses.number[network.generators.bus_index].tolist()]
+    return _format_aliases("gen", dict(_list_positional_names("gen", buses, switching)), names, labels)
 
 
 def list_branch_aliases(
-    network: TransmissionNetwork, names: Sequence[str], labels: Sequence[str] = ()
+    network: TransmissionNetwork, names: Sequence[str], labels: Sequence[str], switching: SwitchingState
 ) -> dict[str, str]:
     """Map ``branch.FROM-TO:K``, the K-th branch between two buses, and each ``branch.NAME`` to ``branch.ROW``.
 
@@ -48,21 +58,34 @@ def list_branch_aliases(
     numbers, branches = network.buses.number, network.branches
     ends = zip(numbers[branches.from_index].tolist(), numbers[branches.to_index].tolist(), strict=True)
     pairs = [(min(pair), max(pair)) for pair in ends]
-    rows, counts = {}, Counter(pairs)
-    for row, (pair, ordinal) in enumerate(_count_repeats(pairs)):
-        for first, second in (pair, pair[::-1]):
-            rows[f"{first}-{second}:{ordinal}"] = row
-            if counts[pair] == 1:
-                rows[f"{first}-{second}"] = row
-    return _format_aliases("branch", rows, names, labels)
+    return _format_aliases("branch", dict(_list_positional_names("branch", pairs, switching)), names, labels)
 
 
-def _count_repeats(keys: Iterable) -> Iterator[tuple]:
-    """Yield each key with the count of its occurrences so far."""
-    counts: Counter = Counter()
-    for key in keys:
-        counts[key] += 1
-        yield key, counts[key]
+def _list_positional_names(
+    prefix: str, row_buses: Sequence[tuple[int, ...]], switching: SwitchingState
+) -> Iterator[tuple[str, int]]:
+    """Yield each name with its row, unless it could also mean another row.
+
+    That is so if only connected rows may have been counted, or only those of one of several joined buses.
+    """
+    rows_by_buses = defaultdict(list)
+    for row, buses in enumerate(row_buses):
+        rows_by_buses[buses].append(row)
+    joined_numbers = {group[0]: group for group in switching.joined_bus_numbers}
+    open_elements = set(switching.open_bay_elements)
+    for buses, rows in rows_by_buses.items():
+        if len(rows) > 1 and not joined_numbers.keys().isdisjoint(buses):
+            continue
+        connected_rows = [row for row in rows if f"{prefix}.{row + 1}" not in open_elements]
+        suffixes = {
+            f":{index + 1}": row for index, row in enumerate(rows) if connected_rows[index : index + 1] in ([], [row])
+        }
+        if len(buses) > 1 and len(rows) == 1:
+            suffixes[""] = rows[0]
+        for numbers in product(*(joined_numbers.get(number, (number,)) for number in buses)):
+            for ordered in (numbers, numbers[::-1]):
+                name = "-".join(map(str, ordered))
+                yield from ((name + suffix, row) for suffix, row in suffixes.items())
 
 
 def _format_aliases(prefix: str, rows: dict[str, int], names: Sequence[str], labels: Sequence[str]) -> dict[str, str]:

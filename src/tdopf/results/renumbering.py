@@ -1,5 +1,6 @@
 """Gives the buses, generators, branches and DC lines of one result the numbers of another model version."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
@@ -12,6 +13,8 @@ from tdopf.model.generator_identity import NO_MATCH, BranchIdentity, GeneratorId
 
 RowNumbers = dict[str, dict[int, int]]  # By key column, then by the row number in the base result.
 Terminals = dict[tuple[str, str], int]  # The bus number by ("gen", "from" or "to", the element's name).
+
+_PADDED_CIRCUIT = re.compile(r"(?<=\d)- +")
 
 
 def match_row_numbers(base: Mapping[str, bytes], other: Mapping[str, bytes]) -> RowNumbers:
@@ -105,7 +108,8 @@ def _match_links(old: list[BranchIdentity], new: list[BranchIdentity], *, is_com
     def convert_identity(link: BranchIdentity) -> GeneratorIdentity:
         digest = link.impedance_digest
         group = groups.setdefault((link.from_bus, link.to_bus, "" if is_complete else digest), len(groups))
-        return GeneratorIdentity(group, link.name, digest, digest)
+        # A RAW model before format version 4 has the leading blank of a circuit's identifier.
+        return GeneratorIdentity(group, _PADDED_CIRCUIT.sub("-", link.name), digest, digest)
 
     return _match_identities(*({link.number: convert_identity(link) for link in links} for links in (old, new)))
 

@@ -60,6 +60,7 @@ class ConvertedModel:
     names: list[ElementName]
     requires_cost: list[bool]  # Per generator.
     warnings: list[str]
+    open_bay_elements: tuple[str, ...] = ()  # As in GridHeader.
 
     def select_names(self, class_name: str) -> list[ElementName]:
         return [name for name in self.names if name.element.startswith(f"{class_name}.")]

@@ -16,7 +16,13 @@ from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import IndexArray, IntegerArray, encode_names
 from tdopf.model.element_index import GridIndex
 from tdopf.model.grid import GridHeader
-from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_generator_aliases, normalize_name
+from tdopf.model.identifiers import (
+    IDENTIFIER_FORMS,
+    SwitchingState,
+    list_branch_aliases,
+    list_generator_aliases,
+    normalize_name,
+)
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_names, hash_strings
 
 _BATCH_ROW_COUNT = 1 << 18
@@ -81,10 +87,13 @@ def _create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
 
     @cache
     def list_aliases(class_name: str) -> dict[str, str]:
+        switching = SwitchingState(header.joined_bus_numbers, header.open_bay_elements)
         if class_name == "gen":
-            return list_generator_aliases(header.transmission, header.generator_names, header.generator_labels)
+            return list_generator_aliases(
+                header.transmission, header.generator_names, header.generator_labels, switching
+            )
         if class_name == "branch":
-            return list_branch_aliases(header.transmission, header.branch_names, header.branch_labels)
+            return list_branch_aliases(header.transmission, header.branch_names, header.branch_labels, switching)
         return {"feeder": "limits"}
 
     return lambda name: list_aliases(name.partition(".")[0]).get(name, name)

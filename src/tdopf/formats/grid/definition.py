@@ -29,7 +29,7 @@ from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
-from tdopf.model.identifiers import list_generator_aliases, select_usable_names
+from tdopf.model.identifiers import SwitchingState, list_generator_aliases, select_usable_names
 from tdopf.model.islands import describe_unserved_load, resolve_islands
 from tdopf.model.transmission import TransmissionNetwork
 
@@ -91,6 +91,7 @@ class _DefinitionReader:
         self._generator_names: tuple[str, ...] = ()
         self._branch_names: tuple[str, ...] = ()
         self._joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
+        self._open_bay_elements: tuple[str, ...] = ()
         self._labels: dict[str, tuple[str, ...]] = dict.fromkeys(_NAMED_MATRICES, ())
 
     def read_definition(self) -> GridDefinition:
@@ -146,6 +147,7 @@ class _DefinitionReader:
             generator_labels=self._labels["gen"],
             branch_labels=self._labels["branch"],
             joined_bus_numbers=self._joined_bus_numbers,
+            open_bay_elements=self._open_bay_elements,
         )
         feeder_settings = replace(settings, generator_ramp_mw=None)
         feeders = tuple(
@@ -203,6 +205,7 @@ class _DefinitionReader:
         if configuration.generator_costs is None:
             raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
         model = self.convert_model()
+        self._open_bay_elements = model.open_bay_elements
         costs = self._read_table(configuration.generator_costs, list_cost_columns(model))
         network, names = resolve_islands(apply_generator_costs(model, costs), path), {}
         for matrix in _NAMED_MATRICES:
@@ -294,7 +297,8 @@ class _DefinitionReader:
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)
                 generator_count = len(network.generators.bus_index)
-                aliases = list_generator_aliases(network, self._generator_names, self._labels["gen"])
+                switching = SwitchingState(self._joined_bus_numbers, self._open_bay_elements)
+                aliases = list_generator_aliases(network, self._generator_names, self._labels["gen"], switching)
                 values["generator_ramp_mw"] = grid_tables.read_generator_ramps(
                     table, generator_count, aliases, self._problems
                 )

@@ -15,7 +15,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, Table
 from tdopf.formats.text import CONTROL_CHARACTER
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
-from tdopf.model.identifiers import normalize_name
+from tdopf.model.identifiers import ORDINAL_CONDITION, normalize_name
 
 T = TypeVar("T")
 Record = dict[str, Any]
@@ -129,7 +129,8 @@ def read_generator_ramps(
         element, ramp_mw = normalize_name(record["element"] or ""), record["ramp_mw"]
         prefix = f"{table.describe_row(row_index)}: element {element!r}"
         if (element := aliases.get(element, element)) not in known_elements:
-            problems.append(f"{prefix}: expected gen.* or gen.N, with N from 1 to {generator_count}, a name or BUS:K")
+            forms = f"N from 1 to {generator_count}, a name or BUS:K, {ORDINAL_CONDITION}"
+            problems.append(f"{prefix}: expected gen.* or gen.N, with {forms}")
         elif element in ramps:
             problems.append(f"{prefix}: duplicate row")
         elif ramp_mw is None or not ramp_mw >= 0:

@@ -50,6 +50,7 @@ class BusTable:
         # By terminal id, where they differ from pypowsybl's: its bus, and whether it is connected to that bus.
         self._connections: dict[str, tuple[Bus, bool]] = {}
         self._locked_out_ids: set[str] = set()  # The open terminals that have no unique bus to return to.
+        self._moved_ids: set[str] = set()  # Those that return to another bus than pypowsybl gives them.
         self.terminals = {  # By pypowsybl's element and side.
             (row.Index, row.alias_type.removeprefix("CGMES.Terminal")): archive.objects[row.alias]
             for row in network.get_aliases().itertuples()
@@ -133,7 +134,13 @@ class BusTable:
             if len(targets) != 1:
                 self._locked_out_ids.add(terminal.id)
                 targets = {self._by_section[section]}
+            if targets != {self._by_section[section]}:
+                self._moved_ids.add(terminal.id)
             self._connections[terminal.id] = targets.pop(), False
+
+    def list_open_bay_ids(self) -> set[str]:
+        """Return the elements that open switches separate from the bus at which they are listed."""
+        return {element_id for (element_id, _), terminal in self.terminals.items() if terminal.id in self._moved_ids}
 
     def _shares_open_bay(self, terminal: CimObject) -> bool:
         """Return whether ``terminal`` is behind open switches together with only its reactors or station supply."""

@@ -2,6 +2,7 @@
 
 import logging
 import os
+from dataclasses import replace
 from operator import attrgetter
 from typing import Any
 
@@ -71,4 +72,5 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     FlowLimits(archive, network, buses, elements, fixed_mva).apply_limits()
     injections.widen_compensator_ranges(elements)
     elements.warnings.extend(injections.describe_unlimited_converters(dc_lines))
-    return convert_elements(elements, task.bus_numbers)
+    model, open_ids = convert_elements(elements, task.bus_numbers), buses.list_open_bay_ids()
+    return replace(model, open_bay_elements=tuple(name.element for name in model.names if name.id in open_ids))

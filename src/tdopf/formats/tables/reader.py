@@ -43,7 +43,7 @@ _HEADER_SEARCH_BYTES = 1 << 16
 _THREE_DECIMALS = re.compile(rb"\.\d\d\d(?![\deE])")
 _DATA_CELL = re.compile(r"\.\S|\*|^\W*\d")  # An element's name or a number.
 _ELEMENT_CLASSES = "bus|gen|branch|dcline|load|pvsystem|generator|storage|transformer|autotrans|capacitor|line|reactor"
-_ELEMENT_NAME = re.compile(rf"({_ELEMENT_CLASSES})\.\S|(\*|feeder|limits|interval)$", re.IGNORECASE)
+_ELEMENT_NAME = re.compile(rf"({_ELEMENT_CLASSES})\.\S|(\*|feeder|limits)$", re.IGNORECASE)
 _NUMBER_OR_BOOLEAN = re.compile(r"[+\u2212-]?([.,]?\d[\d.,'\s]*|inf)(e[+-]?\d+)?|true|false|yes|no|on|off|[tfyn]", re.I)
 _QUALIFIED_NAME = re.compile(r"[a-z]+\.\S", re.IGNORECASE)
 _NAME_SIMILARITY = 0.8  # The cutoff of difflib at which a name counts as misspelled.
@@ -231,12 +231,12 @@ def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], s
         )
         if not (has_values and all(column in cells for column in columns.values() if column.required)):
             continue
+        is_row = any(column.is_data_cell(cell) for column, cell in cells.items() if column.is_data_cell)
         if element:
-            has_known_name = bool(_ELEMENT_NAME.match(element))
+            has_known_name = is_row or bool(_ELEMENT_NAME.match(element))
             is_row = has_known_name or bool(_QUALIFIED_NAME.match(element))
         else:
             has_known_name = all(_resembles_name(cell, column.known_names) for column, cell in cells.items())
-            is_row = any(column.is_data_cell(cell) for column, cell in cells.items() if column.is_data_cell)
         description = f"{source}: line {line_number}, {abbreviate_cells(row)},"
         if is_row and (has_known_name or len(warnings) == _MAX_AMBIGUOUS_TITLE_COUNT):
             raise InputError(
