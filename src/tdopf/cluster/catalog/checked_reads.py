@@ -49,10 +49,12 @@ async def confirm_reads(
     return await read_from_majority(etcd, requests, revision)
 
 
-async def read_from_majority(etcd: EtcdClient, requests: Sequence[Get], revision: int = 0) -> list[list[KeyValue]]:
+async def read_from_majority(
+    etcd: EtcdClient, requests: Sequence[Get], revision: int = 0, traffic_class: TrafficClass = TrafficClass.RANGE_READ
+) -> list[list[KeyValue]]:
     """Return what a majority of the members holds at ``revision`` (0: the current one). This checks no checksum."""
     gets = [replace(each, revision=each.revision or revision) for each in requests]
-    return (await etcd.transact([], gets, traffic_class=TrafficClass.RANGE_READ)).reads
+    return (await etcd.transact([], gets, traffic_class=traffic_class)).reads
 
 
 def require_intact(items: Iterable[KeyValue]) -> list[KeyValue]:

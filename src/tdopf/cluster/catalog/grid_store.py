@@ -55,6 +55,7 @@ from tdopf.cluster.catalog.transitions import (
     record_finish_bound,
     remove_retention,
 )
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import (
     Compare,
@@ -148,7 +149,7 @@ class GridStore:
         self._collection_read_time = -math.inf  # When that revision was first read.
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
         self._majority_reads = ReadBatcher[str, list[KeyValue]](
-            lambda names: read_from_majority(etcd, list(map(Get, names)))
+            lambda names: read_from_majority(etcd, list(map(Get, names)), traffic_class=TrafficClass.READ_BATCH)
         )
 
     async def read_grid(self, grid: GridId | str, *, check_mark: bool = True) -> VersionedGrid:
