@@ -7,7 +7,7 @@ import pytest
 
 from tdopf.cluster.backup import restore
 from tdopf.cluster.backup.directory import BackupDirectory
-from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog import case_sweep, keys
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
@@ -398,3 +398,26 @@ async def test_repeated_deletion_stores_a_mark_that_only_a_minority_has(grid):
     with patch.object(grid.blobs, "read_marks", return_value=minority_marks):
         await grid.catalog.store.delete_grid(grid.name)
     assert f"{grid.name}/1" in await grid.blobs.read_marks()
+
+
+async def test_archive_is_readable_after_etcd_has_lost_a_collection(grid):
+    with patch.object(case_sweep, "RECENT_CASE_COUNT", 1):
+        await collect_garbage(grid.context, 0.0)
+        values = await read_values(grid)
+        await grid.publish_case(await grid.submit_case(2))
+        await collect_garbage(grid.context, 0.0)
+    await acknowledge_rollback(grid, values)
+    assert await grid.catalog.get_case(grid.name, grid.cases[0].case_id) == grid.cases[0]
+    assert await grid.catalog.list_cases(grid.name) == grid.cases[::-1]
+
+
+async def test_grid_serves_without_an_archive_that_lost_collections_have_deleted(grid):
+    with patch.multiple(case_sweep, create=True, RECENT_CASE_COUNT=1, _MAX_PREDECESSOR_COUNT=1):
+        await collect_garbage(grid.context, 0.0)
+        values = await read_values(grid)
+        for minute in (2, 3):
+            await grid.publish_case(await grid.submit_case(minute))
+            await collect_garbage(grid.context, 0.0)
+    await acknowledge_rollback(grid, values)
+    assert await grid.catalog.list_cases(grid.name) == grid.cases[1:]
+    assert (await grid.submit_case(9, accept=grid.catalog.accept_study)).status == "queued"

@@ -89,7 +89,8 @@ class FilledGrid:
 
 def test_every_blob_field_is_reachable():
     grid = FilledGrid()
-    assert {grid.fields[ref] for ref in grid.blobs.keys() - grid.list_blobs()} == set()
+    # No read or backup needs the predecessors. test_metadata_loss.py checks that a collection keeps them.
+    assert {grid.fields[ref] for ref in grid.blobs.keys() - grid.list_blobs()} == {(ArchiveIndex, "predecessors")}
 
 
 def test_filled_grid_has_every_blob_field_of_the_catalog():

@@ -17,7 +17,7 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.archive import ArchiveRoot, decode_index, encode_blob
+from tdopf.cluster.catalog.archive import ArchiveRoot, omit_lost_blobs
 from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.evidence import advance_counter
@@ -203,15 +203,8 @@ def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRe
 
 
 async def _drop_lost_archive_blobs(blobs: BlobClient, grid: GridSnapshot, lost_blobs: set[BlobRef]) -> GridSnapshot:
-    """A reference to a lost page would fail every list, and every new study, whose key is in that page's range."""
-    root_key, values = keys.ARCHIVES + grid.record.name, dict(grid.values)
-    root = json.decode(values.get(root_key, "{}"), type=ArchiveRoot)
-    if root.index in lost_blobs:
-        del values[root_key]
-    elif root.index and lost_blobs:
-        index = decode_index(await blobs.get(root.index))
-        pages = tuple(page for page in index.pages if page.blob not in lost_blobs)
-        if pages != index.pages:
-            root = replace(root, index=await blobs.put(encode_blob(replace(index, pages=pages))))
-            values[root_key] = create_record_put(root_key, root).value.decode()
-    return replace(grid, values=values)
+    root_key = keys.ARCHIVES + grid.record.name
+    root = json.decode(grid.values.get(root_key, "{}"), type=ArchiveRoot)
+    if (updated := await omit_lost_blobs(blobs, root, lost_blobs)) == root:
+        return grid
+    return replace(grid, values=grid.values | {root_key: create_record_put(root_key, updated).value.decode()})

@@ -4,22 +4,26 @@ A grid's archive continues its case keys: pages of records with disjoint key ran
 deletes records from etcd and names the index that has them, so a reader tries etcd first and then the archive.
 """
 
+import asyncio
 import bisect
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Set
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 from async_lru import alru_cache
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_key
+from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import KeyValue
+from tdopf.cluster.etcd.messages import Compare, KeyValue
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import StorageError
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
 
 T = TypeVar("T")
 
@@ -41,6 +45,8 @@ class PageEntry(NamedTuple):
 class ArchiveIndex(Struct, frozen=True, tag_field="format", tag="archive/1"):
     pages: tuple[PageEntry, ...] = ()  # In key order.
     models: frozenset[ModelVersion] = frozenset()  # Of every archived case.
+    # The indexes that the last collections replaced, newest first. An etcd log that is behind names one of them.
+    predecessors: tuple[BlobRef, ...] = ()
 
     def find_page_index(self, key: str) -> int:
         """Return the index of the first page that does not end before ``key``."""
@@ -72,6 +78,18 @@ def decode_index(data: bytes) -> ArchiveIndex:
 
 def decode_page(data: bytes) -> Records:
     return json.decode(zlib.decompress(data), type=Page).records
+
+
+async def omit_lost_blobs(blobs: BlobClient, root: ArchiveRoot, lost_blobs: Set[BlobRef]) -> ArchiveRoot:
+    """A reference to a lost page would fail every list, and every new study, whose key is in that page's range."""
+    if root.index in lost_blobs:
+        return replace(root, index=None)
+    if root.index and lost_blobs:
+        index = decode_index(await blobs.get(root.index))
+        pages = tuple(page for page in index.pages if page.blob not in lost_blobs)
+        if pages != index.pages:
+            return replace(root, index=await blobs.put(encode_blob(replace(index, pages=pages))))
+    return root
 
 
 class CaseArchive:
@@ -117,6 +135,40 @@ class CaseArchive:
             return bool(pages) and any(key.startswith(prefix) for key in await self._read_page(pages[0].blob))
 
         return await self._query_current_index(grid, search_pages)
+
+    async def list_replaced_blobs(self, index_ref: BlobRef | None) -> set[BlobRef]:
+        """Return the predecessors of an index and their pages, as far as they can be read."""
+        refs = set[BlobRef]()
+
+        async def add_pages(ref: BlobRef) -> None:
+            with suppress(StorageError):
+                refs.update([page.blob for page in (await self.fetch_index(ref)).pages])
+
+        with suppress(StorageError):
+            refs.update(predecessors := (await self.fetch_index(index_ref)).predecessors)
+            await asyncio.gather(*map(add_pages, predecessors))
+        return refs
+
+    async def remove_lost_blobs(self, grid: str) -> None:
+        """Remove the references to the index or pages of which every storage node reports that it has no copy."""
+        key, lost_blobs = keys.ARCHIVES + grid, set[BlobRef]()
+
+        async def is_readable(ref: BlobRef) -> bool:
+            try:
+                await self._blobs.get(ref)
+            except StorageError as error:
+                if isinstance(error, BlobNotFoundError):
+                    lost_blobs.add(ref)
+                return False
+            return True
+
+        while (item := await read_checked_key(self._etcd, key)) and (index_ref := (root := decode_root(item)).index):
+            for page in (await self.fetch_index(index_ref)).pages if await is_readable(index_ref) else ():
+                await is_readable(page.blob)
+            if (updated := await omit_lost_blobs(self._blobs, root, lost_blobs)) == root:
+                return
+            await self._etcd.transact([Compare.mod_revision(key, item.mod_revision)], [create_record_put(key, updated)])
+            lost_blobs.clear()
 
     async def _query_current_index(self, grid: str, query: Callable[[ArchiveIndex], Awaitable[T]]) -> T:
         root = await read_root(self._etcd, grid)

@@ -30,11 +30,13 @@ from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, get_pre
 from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.clock_history import count_gap_seconds
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.model.case_status import CaseKind, CaseStatus
 
 # The count of a grid's newest forecasts, and of its newest studies, that stay in etcd.
 RECENT_CASE_COUNT = 300
+_MAX_PREDECESSOR_COUNT = 32  # Eight days of collections at the default interval.
 _BATCH_SIZE = 1000
 _MAX_PAGE_RECORDS = 1000
 _CASES_PER_REWRITE = 300
@@ -90,6 +92,7 @@ class CaseSweep:
         self._root_revision = 0
         self.root = ArchiveRoot()
         self.index = ArchiveIndex()
+        self._predecessors: tuple[BlobRef, ...] = ()
 
     async def iterate_cases(self) -> AsyncIterator[CaseRecord]:
         """Yield at least every unexpired case whose record can be read, unless the iteration ends with an error."""
@@ -98,6 +101,8 @@ class CaseSweep:
         with self._tolerate_storage_error():
             self.index = await self._store.archive.fetch_index(self.root.index)
             self._has_index = True
+        if self.root.index:
+            self._predecessors = (self.root.index, *self.index.predecessors)[:_MAX_PREDECESSOR_COUNT]
         async for case in self._sweep_archive():
             yield case
         for studies in (False, True):
@@ -195,7 +200,10 @@ class CaseSweep:
         return entries
 
     async def _commit(self, index: ArchiveIndex, operations: Sequence[Operation]) -> None:
-        index_blob = self.root.index if index is self.index else await self._blobs.put_using_reserve(encode_blob(index))
+        index_blob = self.root.index
+        if index is not self.index:
+            index = replace(index, predecessors=self._predecessors)
+            index_blob = await self._blobs.put_using_reserve(encode_blob(index))
         root = ArchiveRoot(index_blob, uuid.uuid4().hex)
         while True:
             comparisons = [

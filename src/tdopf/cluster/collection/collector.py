@@ -10,7 +10,10 @@ from collections import Counter
 from contextlib import suppress
 from functools import partial
 
+from msgspec import json
+
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import ArchiveRoot
 from tdopf.cluster.catalog.case_sweep import CaseSweep
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
@@ -67,6 +70,10 @@ class _Collector:
             await lookup.wait_until_complete()
             missing_digests = None if lookup.errors else missing_digests
         live_digests.add_encoded_digests(await read_quarantined_digests(context, sweep, grids, losses))
+        for grid in grids:
+            for value in grid.select_values(keys.ARCHIVES):
+                root = json.decode(value, type=ArchiveRoot)
+                live_digests.add_blobs(await self._store.archive.list_replaced_blobs(root.index))
         deleted_count = await sweep.delete_unreferenced(live_digests)
         await self._mirror_manifests()
         lost_digests = {ref.digest for ref in losses.keys() - self._placeholders} | (missing_digests or set())
