@@ -4,18 +4,19 @@
 
 **Symptom.** The cold 18:45 took 256 iterations, 19:20 took 204, 19:30 and 19:35 about 300, and 19:45 missed its 90 s.
 
-**Cause.** A trace of the same intervals showed three.
+**Cause.** A trace of the same intervals showed four.
 
 1. Four searches for a cheaper solution followed each other, each with its own limit. They added 18 to 65 iterations per interval, also after a run of 174.
 2. One copy of EPRI J1 alternated between two states at a barrier of 10⁻⁸, for 145 iterations. The filter took the noise in the objective for progress.
    The restoration that finally followed converged in ten.
 3. A start at 18:45 has half-charged batteries, which are empty at 19:30. The network then has a deficit unless feeders exceed their emergency limits.
    09ab128 ends 19:30 as `infeasible`, which was [a false verdict](excess-called-infeasible.md). A result needs a failed run, two searches and a `rescaled` run.
+4. The next warm run returned to the usual cost weight, which is 100 times too large for those prices. At 19:35 it had not converged after 144 iterations.
 
 **Fix.** The searches share one budget, which counts every iteration of the solve. It is in iterations times feeders, so no result depends on a clock and a small grid
 keeps every search. The first confinement of loads is exempt, since the release check needs it. With priced excesses, a run also detects a cycle by its error alone.
-Such a restoration neither tightens the run nor counts toward its failure.
+Such a restoration neither tightens the run nor counts toward its failure. A warm start at such prices keeps the rescaled weight; the run of 19:35 then takes 38 iterations.
 
 **Cost.** A full-scale solve of over 120 iterations omits the searches. At 18:45 they were worth 8·10⁻⁴ of the total cost.
 
-**Test.** `tests/solver/test_search_budget.py`, and `test_drifting_objective_does_not_hide_a_cycle_off_the_central_path` in `tests/solver/test_decisions.py`.
+**Test.** `tests/solver/test_search_budget.py`, `tests/solver/test_scarcity_prices.py`, and `test_drifting_objective_does_not_hide_a_cycle_off_the_central_path` in `tests/solver/test_decisions.py`.
