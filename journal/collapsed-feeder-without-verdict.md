@@ -1,4 +1,4 @@
-# A feeder in voltage collapse got no verdict (open with emergency limits)
+# A feeder in voltage collapse got no verdict
 
 **Found by** a reading of the docs.
 
@@ -17,7 +17,29 @@ voltage minimum is higher, so the feasible set is unchanged and a certificate ho
 
 **Cost.** A voltage below 0.71 pu in such a reason is that of the changed loads.
 
-**Still open.** With emergency limits every voltage is admissible at a price, so the change would alter the feasible set. When it was tried, the reason wrongly said that
-the limits can hold. Those cases still end as `did not converge`, and name the feeder. In either mode the grid gets no result, because that would need load shedding.
+**Test.** `test_collapsed_feeder_is_the_cause` in `tests/solver/test_verdicts.py`.
 
-**Test.** `test_collapsed_feeder_is_the_cause` in `tests/solver/test_verdicts.py`, and a strict expected failure in `tests/solver/test_known_verdicts.py`.
+## Several loads along a line
+
+An independent test of the solver found a collapse beside a deficit of 40 MW that still had no verdict. A changed load's current peaks at 0.71 pu,
+and Newton's steps cycled across that kink or left for a spurious point. The same cycle lost a small deficit in a search without the feeders' limits.
+
+**Fix.** The threshold is 0.85 pu in those searches, and in one last search after all others have failed. The first search keeps 0.71 pu, so that the voltages above it are the real ones.
+
+## With emergency limits
+
+Every voltage is then admissible at a price, so changed loads alter the feasible set. When the first fix was tried there, the reason wrongly said that the limits can hold.
+
+**Fix.** The last search has a single limit, a minimum of 0.85 pu, so it maximizes the lowest voltages. Each feeder below it restores its loads with `vminpu <= vlowpu`,
+and takes up to 50 Newton steps at a bus voltage that is 0.01 pu higher. It is the cause if they diverge.
+
+**Check.** A separate fixed-point power flow, over the loads' sides of `vlowpu` and the range of source voltages, solved 27 random feeders at 22 loads each.
+It found a power flow for no case with this verdict. It did find some at gross overloads, with loads below `vlowpu = 0.5`, where they are their nominal impedance.
+So there is no verdict if the search's lowest voltage is below `vlowpu / 0.71`.
+
+**Cost.** The verdict waits for every run, and for about 7 more iterations. Any other case without an outcome also takes one more search.
+
+**Still open.** With emergency limits, a case ends as `did not converge` within about a tenth of the feeder's loadability limit, and with `vlowpu = 0.5` from about 1.3 times that limit on.
+`tests/solver/test_known_verdicts.py` has the expected failure. In either mode the grid gets no result, because that would need load shedding.
+
+**Tests.** The three tests of a collapse in `tests/solver/test_verdict_causes.py`.

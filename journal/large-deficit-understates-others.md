@@ -13,5 +13,4 @@ removed too little load, found the second deficit again, and stopped.
 
 **Test.** `tests/solver/test_several_deficits.py`.
 
-**Open.** On a base of 10 MVA, and beside an overloaded feeder, deficits of 200, 40 and 40 MW are listed as 190, 21 and 21 MW. The cause is not traced.
-`tests/solver/test_known_verdicts.py` has the expected failure. Another input omits 1 MW beside 200 MW.
+Beside an overloaded feeder, deficits were understated [for another reason](feeder-distorts-deficits.md).

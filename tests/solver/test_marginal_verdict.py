@@ -14,11 +14,15 @@ from tdopf.solver.master import two_stage
 from tdopf.solver.master.recovery import Stage
 from testbed.public_data import requires_public_data
 from testbed.real_day.forecasts import RealDay, format_forecast_time
+from tests.support.known_failures import mark_known_failure
+
+pytestmark = requires_public_data
 
 
-@requires_public_data
-def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasible(tmp_path, monkeypatch):
-    """See journal/marginal-verdict-of-seed-9504.md. The five failing runs between the diagnoses are omitted."""
+@pytest.fixture(scope="module")
+def solve_marginal_interval(tmp_path_factory):
+    """Return a function that solves 01:20. A failure leaves the solver's state unchanged."""
+    tmp_path = tmp_path_factory.mktemp("day")
     command = [sys.executable, "-m", "testbed.real_day", tmp_path, "--feeders=200", "--seed=9504"]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
     day = RealDay(tmp_path)
@@ -30,7 +34,18 @@ def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasibl
 
         for index in range(16):
             day.advance_storage(solve_interval(index)["ders.parquet"])
-        stages = iter([Stage.WARM, Stage.DIAGNOSIS, Stage.STRICT_DIAGNOSIS])
-        monkeypatch.setattr(two_stage, "choose_next_stage", lambda *_, **__: next(stages, None))
-        with pytest.raises(ConvergenceError):
-            solve_interval(16)
+        yield lambda: solve_interval(16)
+
+
+def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasible(solve_marginal_interval, monkeypatch):
+    """See journal/marginal-verdict-of-seed-9504.md. The five failing runs between the diagnoses are omitted."""
+    stages = iter([Stage.WARM, Stage.DIAGNOSIS, Stage.STRICT_DIAGNOSIS])
+    monkeypatch.setattr(two_stage, "choose_next_stage", lambda *_, **__: next(stages, None))
+    with pytest.raises(ConvergenceError):
+        solve_marginal_interval()
+
+
+@pytest.mark.timeout(2400)  # All stages take 90 s on an idle machine, and over 500 s on a loaded one.
+@mark_known_failure("no run converges where fractional taps meet the limits by 1e-4 pu", ConvergenceError)
+def test_interval_that_ipopt_solves_with_fractional_taps_is_published(solve_marginal_interval):
+    assert solve_marginal_interval()

@@ -21,6 +21,7 @@ class ViolatedLimits:
     held_devices: tuple[str, ...] = ()  # Those that the case lets move, but that the solver cannot represent.
     is_avoidable: bool = False  # The feeder can meet its limits at another voltage or other prices of its bus.
     move_limited_devices: tuple[str, ...] = ()  # Those at their move limit that have further positions.
+    is_collapsed: bool = False  # The feeder has no power flow. Only a search that assumes a collapse tests this.
 
     def append_rows(self, other: Self) -> Self:
         """Return these limits, followed by the description of ``other`` and those of its rows that are not listed."""

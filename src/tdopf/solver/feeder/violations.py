@@ -16,12 +16,15 @@ from tdopf.solver.feeder.devices import find_held_devices, find_move_limited_dev
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.limited_phasors import compute_limited_voltages, compute_loadings
+from tdopf.solver.feeder.model.collapse import COLLAPSE_VOLTAGE_PU
 from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.restrictions import list_ders_at_thresholds, list_displaced_neutrals
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
 
 _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2
 _VOLTAGE_RELAXATION_PU = 0.2  # More than the range of a bus voltage's usual limits.
+_COLLAPSE_STEP_LIMIT = 50  # At the loadability limit, each Newton step still halves the error.
 
 
 def measure_limits(formulation: Formulation, subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
@@ -50,12 +53,18 @@ def list_violated_limits(
     voltages, loadings = measure_limits(formulation, subproblem)
     excess = _compute_excess(subproblem.problem, voltages, loadings)
     count = max(1, np.count_nonzero(excess > subproblem.options.feasibility_tolerance))
-    limits = _list_rows(formulation, subproblem, conditions, np.argsort(-excess, kind="stable")[:count])
+    rows = np.argsort(-excess, kind="stable")[:count]
+    limits, circuit = _list_rows(formulation, subproblem, conditions, rows), formulation.circuit
     is_held = find_held_devices(formulation.compiled.devices, conditions, DevicePolicy.OPTIMIZE)
     is_move_limited = find_move_limited_devices(subproblem, formulation.compiled.devices, conditions)
-    names = get_device_names(formulation.circuit)
+    names = get_device_names(circuit)
     held_names, limited_names = (tuple(name.decode() for name in names[mask]) for mask in (is_held, is_move_limited))
-    return replace(limits, held_devices=held_names, move_limited_devices=limited_names)
+    is_undervoltage = bool((limits.limit == b"voltage_min").all())
+    restrictions = list_ders_at_thresholds(circuit, subproblem, conditions, is_undervoltage=is_undervoltage)
+    if rows[0] < len(voltages) and loadings.max(initial=0.0) <= 1:
+        ports = circuit.voltage_limits.port[formulation.compiled.voltage_order[rows]]
+        restrictions += list_displaced_neutrals(circuit, ports)
+    return replace(limits, held_devices=(*held_names, *restrictions), move_limited_devices=limited_names)
 
 
 def list_lesser_violations(
@@ -155,6 +164,22 @@ def apply_emergency_limits(
         voltage_margin_pu=0.0,
         ampacity_scale=rating_scale * conditions.ampacity_scale,
     )
+
+
+def is_power_flow_divergent(formulation: Formulation, subproblem: Subproblem) -> bool:
+    """Return whether Newton's method takes a voltage below ``COLLAPSE_VOLTAGE_PU`` and does not converge.
+
+    From an iterate with smaller loads, it descends to the highest power flow if there is one. The boundary voltage is
+    raised by ``gross_violation``, because the search has maximized it only approximately. The iterate is overwritten.
+    """
+    options, scalars, has_low_voltage = subproblem.options, subproblem.scalars, False
+    voltage = float(scalars["voltage"]) + options.gross_violation
+    for step in range(_COLLAPSE_STEP_LIMIT):
+        subproblem.step_power_flow(voltage)
+        if step and scalars["primal_residual"] < options.monitored_distance_pu:
+            return False
+        has_low_voltage |= bool(measure_limits(formulation, subproblem)[0].min() < COLLAPSE_VOLTAGE_PU)
+    return has_low_voltage
 
 
 def remove_limits(conditions: FeederConditions) -> FeederConditions:

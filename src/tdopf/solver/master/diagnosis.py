@@ -41,6 +41,8 @@ class Causes(NamedTuple):
     conflicts: list[tuple[int, int]]
     voltage_limited_indices: list[int]  # Those that another bus voltage would relieve, with no such conflict.
     omits_feeders: bool  # Some feeder's violation was taken for a consequence of the transmission network's.
+    # The other feeders whose limits resist the bus voltages that would relieve the transmission network.
+    resisting_limits: dict[int, ViolatedLimits]
 
 
 class Verdict(NamedTuple):
@@ -51,7 +53,7 @@ class Verdict(NamedTuple):
     dispatch: FloatArray
     imbalances: FloatArray  # [bus, (P, Q)] in per unit. A deficit is positive.
     ignores_feeder_limits: bool
-    # The error that also names the feeders which another bus voltage would relieve, if ``error`` omits any.
+    # Replaces ``error`` if the transmission network is feasible without the feeders' limits. None if they are equal.
     joint_error: SolveError | None = None
 
 
@@ -126,6 +128,32 @@ def diagnose_case(
     return verdict
 
 
+def diagnose_collapse(iterate: CoupledIterate, observe: Observer | None) -> Verdict | None:
+    """Return a verdict on the feeders with emergency limits that have no power flow at their highest voltages.
+
+    ``iterate.assumes_collapse`` must be set.
+    """
+    if not (certificate := _find_certificate(iterate, observe, None)):
+        return None
+    penalties, names = certificate.feeder_penalties, iterate.attachment.feeder_names
+    indices = np.argsort(-penalties, kind="stable")[: np.count_nonzero(penalties > certificate.barrier_penalty)]
+    violations = {
+        index: limits
+        for index, limits in _describe_violations(iterate, indices.tolist()).items()
+        if limits.is_collapsed and not limits.held_devices
+    }
+    if not violations or not certificate.is_conclusive(iterate.options.certificate_margin):
+        return None
+    reasons = [
+        f"feeder {names[index]} has no stable power flow: its voltage collapses at {limits.element[0].decode()}"
+        for index, limits in violations.items()
+    ]
+    reason = "; ".join(reasons[:_QUOTED_COUNT] + _describe_move_limits(iterate, violations))
+    error = InfeasibleError(f"infeasible: {reason}", {names[index]: limits for index, limits in violations.items()})
+    imbalances = iterate.point.softness.balance * iterate.master.y
+    return Verdict(error, certificate, iterate.master.generation[:, 0].copy(), imbalances, ignores_feeder_limits=False)
+
+
 def _search_mirrored_dispatches(
     iterate: CoupledIterate, point: MasterIterate, find_certificate: Callable[[FloatArray, float], Certificate | None]
 ) -> bool:
@@ -151,9 +179,11 @@ def _search_mirrored_dispatches(
 
 def _build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict:
     causes, joint_error = find_causes(iterate, certificate), None
-    if causes.omits_feeders:
-        joint_error = _explain_infeasibility(iterate, certificate, find_causes(iterate, certificate, is_joint=True))
     error, dispatch = _explain_infeasibility(iterate, certificate, causes), iterate.master.generation[:, 0].copy()
+    if causes.includes_transmission:
+        joint_causes = find_causes(iterate, certificate, is_joint=True) if causes.omits_feeders else causes
+        candidate = _explain_infeasibility(iterate, certificate, joint_causes, is_joint=True)
+        joint_error = candidate if str(candidate) != str(error) else None
     imbalances = iterate.point.softness.balance * iterate.master.y
     return Verdict(error, certificate, dispatch, imbalances, iterate.weights.ignores_feeder_limits, joint_error)
 
@@ -163,27 +193,36 @@ def complete_verdict(
 ) -> SolveError:
     """Return the error of ``verdict`` after the further searches that find all of its causes and their sizes.
 
-    A search without the feeders' limits shows whether the transmission network is infeasible by itself. If so, it is a
-    cause even where a feeder's penalty hides it. If not, no feeder's violation is a mere consequence of it.
+    A search is accurate only relative to its total penalty, so a feeder's violation can hide or distort those of the
+    transmission network. They are therefore taken from a search without the feeders' limits. If that finds a feasible
+    point, no feeder's violation is a mere consequence of the transmission network's.
     """
     error = verdict.error
     if not isinstance(error, InfeasibleError):
         return error
-    search_transmission = partial(diagnose_case, iterate, observe, verdict.dispatch, ignores_feeder_limits=True)
-    if "" not in error.violations:
+    is_violated = "" in error.violations or verdict.certificate.master_violation > iterate.options.feasibility_tolerance
+    has_violated_feeders = verdict.certificate.feeder_penalties.max(initial=0.0) > verdict.certificate.barrier_penalty
+    involves_feeders = has_violated_feeders if has_priced_limits else verdict.joint_error or any(error.violations)
+    if is_violated and involves_feeders and not verdict.ignores_feeder_limits:
         with suppress(ConvergenceError, FeederStateLostError):
-            is_violated = verdict.certificate.master_violation > iterate.options.feasibility_tolerance
-            if is_violated and not verdict.ignores_feeder_limits and (own_verdict := search_transmission()):
+            if own_verdict := diagnose_case(iterate, observe, verdict.dispatch, ignores_feeder_limits=True):
                 own_error = complete_verdict(iterate, observe, own_verdict, has_priced_limits=has_priced_limits)
                 if isinstance(own_error, InfeasibleError) and (limits := own_error.violations.get("")):
-                    return InfeasibleError(f"{error}; {limits.description}", {**error.violations, "": limits})
-        return error
-    with suppress(ConvergenceError, FeederStateLostError):
-        if verdict.joint_error and not has_priced_limits and not search_transmission():
-            verdict = verdict._replace(error=verdict.joint_error)
+                    return _set_transmission_limits(error, limits)
+            elif verdict.joint_error and not has_priced_limits:
+                verdict = verdict._replace(error=verdict.joint_error)
     error = correct_imbalances(iterate, observe, verdict)
     verdict = verdict._replace(ignores_feeder_limits=verdict.ignores_feeder_limits or has_priced_limits)
     return add_independent_causes(iterate, observe, verdict, error)
+
+
+def _set_transmission_limits(error: InfeasibleError, limits: ViolatedLimits) -> InfeasibleError:
+    """Return ``error`` with ``limits`` as the transmission network's rows and part of the reason."""
+    if previous := error.violations.get(""):
+        reason = str(error).replace(previous.description, limits.description)
+    else:
+        reason = f"{error}; {limits.description}"
+    return InfeasibleError(reason, {**error.violations, "": limits})
 
 
 def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdict: Verdict) -> SolveError:
@@ -194,7 +233,7 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
     no imbalance relieves, such as a circulating flow, keeps the first description.
     """
     error, first, fraction = verdict.error, verdict.certificate, iterate.options.significant_error_fraction
-    if not isinstance(error, InfeasibleError) or not (limits := error.violations.get("")):
+    if not isinstance(error, InfeasibleError) or "" not in error.violations:
         return error
     if not first.balance_penalty > 0:
         return error
@@ -215,8 +254,7 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
             has_feasible_limits = second.balance_penalty > fraction * second.master_penalty
             if has_feasible_limits and second.limit_penalty < fraction * second.balance_penalty:
                 corrected = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
-                reason = str(error).replace(limits.description, corrected.description)
-                return InfeasibleError(reason, {**error.violations, "": corrected})
+                return _set_transmission_limits(error, corrected)
     return error
 
 
@@ -247,7 +285,7 @@ def add_independent_causes(
                 iterate,
                 CoupledIterate(MasterProblem(network, options), iterate.attachment, iterate.pool),
             )
-            iterate.iteration_count = previous.iteration_count
+            iterate.iteration_count, iterate.assumes_collapse = previous.iteration_count, previous.assumes_collapse
             certificate = _find_certificate(
                 iterate, observe, verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits
             )
@@ -262,8 +300,7 @@ def add_independent_causes(
                 break
             latest = further_error.violations[""]
             limits = limits.append_rows(replace(latest, description=f"without those imbalances, {latest.description}"))
-    reason = str(error).replace(error.violations[""].description, limits.description)
-    return InfeasibleError(reason, {**error.violations, "": limits})
+    return _set_transmission_limits(error, limits)
 
 
 def _is_imbalance_persistent(first: Verdict, further: Verdict, row: int) -> bool:
@@ -341,43 +378,60 @@ def find_causes(iterate: CoupledIterate, certificate: Certificate, *, is_joint: 
     limits |= _describe_violations(iterate, sorted(selected - limits.keys()))
     by_index = {index: each for index, each in limits.items() if index in selected}
     omits_feeders = bool(is_consequence and len(own_causes) < len(indices))
-    return Causes(bool(is_cause[-1]), by_index, list(conflicts.values()), voltage_limited, omits_feeders)
+    resisting = _find_resisting_feeders(iterate, certificate) - selected if is_cause[-1] else set()
+    resisting_limits = _describe_violations(iterate, sorted(resisting))
+    return Causes(
+        bool(is_cause[-1]), by_index, list(conflicts.values()), voltage_limited, omits_feeders, resisting_limits
+    )
+
+
+def _find_resisting_feeders(iterate: CoupledIterate, certificate: Certificate) -> set[int]:
+    """Return the indices of the feeders whose voltage gradients are largest, and significant beside the penalty."""
+    gains = NOMINAL_VOLTAGE_RADIUS * abs(iterate.replies[:, Reply.GRADIENT_V]) / iterate.problem.network.base_mva
+    count = np.count_nonzero(gains > iterate.options.significant_error_fraction * certificate.penalty)
+    return set(np.argsort(-gains, kind="stable")[: min(count, _RESISTING_FEEDER_LIMIT)].tolist())
 
 
 def _describe_violations(iterate: CoupledIterate, indices: list[int]) -> dict[int, ViolatedLimits]:
     return dict(zip(indices, iterate.pool.describe_violations(indices) if indices else [], strict=True))
 
 
-def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate, causes: Causes) -> SolveError:
-    """Return the error that names the causes at the point that ``minimize_violations`` found."""
-    names, by_index, indices = iterate.attachment.feeder_names, causes.violations, list(causes.violations)
+def _explain_infeasibility(
+    iterate: CoupledIterate, certificate: Certificate, causes: Causes, *, is_joint: bool = False
+) -> SolveError:
+    """Return the error that names the causes at the point that ``minimize_violations`` found.
+
+    With ``is_joint``, the transmission network is feasible without the feeders' limits. Its violations are then
+    omitted if they only relieve feeders that are infeasible at every bus voltage.
+    """
+    names, by_index = iterate.attachment.feeder_names, causes.violations
+    involved = by_index | causes.resisting_limits
+    is_unavoidable = bool(by_index) and not any(limits.is_avoidable for limits in by_index.values())
+    is_consequence = is_joint and is_unavoidable and not causes.resisting_limits
     violations = {names[index]: limits for index, limits in by_index.items()}
     reasons = _describe_feeders(iterate, causes)
-    if causes.includes_transmission:
+    if causes.includes_transmission and not is_consequence:
         limits = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
         if certificate.master_penalty > certificate.feeder_penalties.max(initial=0.0):
             violations, reasons = {"": limits} | violations, [limits.description, *reasons]
         else:
             violations, reasons = violations | {"": limits}, [*reasons, limits.description]
-    reason = "; ".join(reasons + _describe_move_limits(iterate, certificate, causes))
+    reason = "; ".join(reasons + _describe_move_limits(iterate, involved))
     # The certificate says nothing about other settings of a device that the search could not move.
-    if by_index and not causes.includes_transmission and all(limits.held_devices for limits in by_index.values()):
-        devices = ", ".join(by_index[indices[0]].held_devices)
+    held_indices = [index for index, limits in involved.items() if limits.held_devices]
+    is_due_to_feeders = is_joint or not causes.includes_transmission
+    if is_due_to_feeders and held_indices and all(limits.held_devices for limits in (by_index or involved).values()):
+        index = held_indices[0]
+        devices = ", ".join(involved[index].held_devices)
         return ConvergenceError(
-            f"did not converge: the solver cannot move {devices} of feeder {names[indices[0]]}, and at the present "
+            f"did not converge: the solver cannot move {devices} of feeder {names[index]}, and at the present "
             f"setting the limits cannot hold: {reason}"
         )
     return InfeasibleError(f"infeasible: {reason}", violations)
 
 
-def _describe_move_limits(iterate: CoupledIterate, certificate: Certificate, causes: Causes) -> list[str]:
-    """Name the devices at their move limits: of the feeders at fault, and of those that resist the bus voltages."""
-    limits = causes.violations
-    if causes.includes_transmission:
-        gains = NOMINAL_VOLTAGE_RADIUS * abs(iterate.replies[:, Reply.GRADIENT_V]) / iterate.problem.network.base_mva
-        is_resisting = gains > iterate.options.significant_error_fraction * certificate.penalty
-        indices = np.argsort(-gains, kind="stable")[: min(np.count_nonzero(is_resisting), _RESISTING_FEEDER_LIMIT)]
-        limits = limits | _describe_violations(iterate, sorted(set(indices.tolist()) - limits.keys()))
+def _describe_move_limits(iterate: CoupledIterate, limits: dict[int, ViolatedLimits]) -> list[str]:
+    """Name the devices at their move limits. ``limits`` is by feeder index."""
     names = iterate.attachment.feeder_names
     devices = [
         f"{name} of feeder {names[index]}" for index, each in limits.items() for name in each.move_limited_devices
