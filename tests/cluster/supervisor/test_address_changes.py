@@ -9,7 +9,6 @@ from tdopf.cluster.supervisor.operations import apply_edited_config
 from tdopf.model.errors import InputError
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import create_loopback_host, start_deployment
-from tests.support.known_failures import mark_known_failure
 
 
 def change_address(cluster, host_name):
@@ -53,9 +52,7 @@ def test_supervisor_that_does_not_answer_at_the_new_address_runs_no_etcd_member(
         assert refusal in host.read_log("supervisor")
 
 
-@pytest.mark.parametrize(
-    "resolves_to_itself", [False, pytest.param(True, marks=mark_known_failure("the probe reaches its own supervisor"))]
-)
+@pytest.mark.parametrize("resolves_to_itself", [False, True])
 def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path, resolves_to_itself):
     with start_deployment(tmp_path, "abc", workers_per_host=0, roles=(Role.ETCD,)) as cluster:
         former, config, refusal = cluster.get_host("former"), cluster.config, "does not answer at"

@@ -28,9 +28,9 @@ def test_probe_detects_that_new_connections_reach_another_supervisor(tmp_path):
             await asyncio.gather(copy_stream(reader, target_writer), copy_stream(target_reader, writer))
 
         proxy = await asyncio.start_server(forward_connection, *context.config.hosts[0].address)
-        results = [await supervisors[0]._probe_own_address()]
+        results = [await supervisors[0]._identity.check_address()]
         addresses.reverse()  # Like a change of a DNS record, this affects only new connections.
-        results.append(await supervisors[0]._probe_own_address())
+        results.append(await supervisors[0]._identity.check_address())
         proxy.close()
         await cancel_tasks(tasks)
         return results

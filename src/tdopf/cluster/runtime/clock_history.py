@@ -68,7 +68,7 @@ def count_gap_seconds(gaps: Iterable[TimeRange], start_time: float, end_time: fl
 
 def read_clock_history(path: Path, wall_time: float) -> ClockHistory:
     """Return the stored history continued to ``wall_time``, or a new one if the file is missing or damaged."""
-    boot_id = _BOOT_ID_PATH.read_text().strip()
+    boot_id = read_boot_id()
     try:
         history = msgspec.json.decode(path.read_bytes(), type=ClockHistory).add_reading(wall_time, 0.0)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError):
@@ -82,3 +82,7 @@ def write_clock_history(path: Path, history: ClockHistory) -> None:
         write_durably(path, msgspec.json.encode(history))
     except OSError as error:
         logger.warning("cannot store the clock history", extra={"error": str(error)})
+
+
+def read_boot_id() -> str:
+    return _BOOT_ID_PATH.read_text().strip()

@@ -3,9 +3,8 @@
 import asyncio
 import logging
 import time
-import uuid
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -31,12 +30,12 @@ from tdopf.cluster.runtime.token_replacement import (
 from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, RECORD_UPGRADE, confirm_upgrade
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_changes import finish_interrupted_change
-from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, adopt_config, adopt_newest_config
+from tdopf.cluster.supervisor.config_exchange import adopt_config, adopt_newest_config
 from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
+from tdopf.cluster.supervisor.host_identity import REPLICA_ROLES, HostIdentity
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
-from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
@@ -57,14 +56,12 @@ class Supervisor:
         self._context = context
         self._directory = context.directory
         self._host_name = context.directory.read_host_name()
-        self._instance_id = uuid.uuid4().hex
-        self._probe_tls_context = context.directory.create_tls_context(server_side=False)
-        self._is_replaced = False  # Another supervisor was the last to answer at this host's address.
         self._fork_clients = {roles: ForkClient(context.directory, roles) for roles in FORK_GROUPS}
         self._clock = ClockKeeper(context, self._host_name)
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
         self._etcd_members = EtcdMembers(context, self._host_name)
+        self._identity = HostIdentity(context, self._host_name, self._etcd_members.clear_evidence)
         self._stopped_names: frozenset[str] = frozenset()
         self._reconciled: tuple[ClusterConfig, dict[str, str]] | None = None
         self._reconcile_lock = asyncio.Lock()
@@ -97,7 +94,7 @@ class Supervisor:
                 tasks.create_task(
                     _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
                 )
-                tasks.create_task(_run_periodically(self._probe_own_address, _RECONCILE_INTERVAL_SECONDS))
+                tasks.create_task(self._identity.check_address_periodically())
                 tasks.create_task(_run_periodically(self._remove_obsolete_token_record, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
         finally:
@@ -115,7 +112,6 @@ class Supervisor:
             GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
             GET_COMMON_FORMAT_VERSION: lambda _: self._directory.read_common_format_version(),
             RECORD_UPGRADE: self._directory.raise_common_format_version,
-            messages.GET_INSTANCE_ID: lambda _: self._instance_id,
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
@@ -128,6 +124,7 @@ class Supervisor:
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
+            **self._identity.get_handlers(),
         }
 
     def _list_states(self) -> list[ProcessState]:
@@ -189,10 +186,11 @@ class Supervisor:
             stop_reasons |= {
                 name: text for name, text in self._get_token_problems().items() if name not in running_names
             }
-            if self._is_replaced:
-                stop_reasons = {
-                    node.name: self._describe_identity_problem(node) for node in config.get_host_nodes(self._host_name)
-                }
+            stop_reasons |= {
+                node.name: self._describe_identity_problem(node)
+                for node in config.get_host_nodes(self._host_name)
+                if self._identity.is_replaced or (self._identity.is_unreachable and node.role in REPLICA_ROLES)
+            }
             if self._reconciled == (config, stop_reasons):
                 return
             # Any change to a node other than ``draining`` or ``failure_domain`` restarts it.
@@ -224,10 +222,10 @@ class Supervisor:
         state.problem = ""
         while True:
             try:
-                if node.role in (Role.ETCD, Role.STORAGE):
+                if node.role in REPLICA_ROLES:
                     await self._check_host_identity(node)
                 if node.role is Role.ETCD:
-                    await self._etcd_members.run_member(node, state)
+                    await self._etcd_members.run_member(node, state, self._identity.lease)
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))
             except Exception as error:
@@ -237,25 +235,16 @@ class Supervisor:
     async def _check_host_identity(self, node: NodeConfig) -> None:
         """Raise on a host's former machine, whose replica would vote beside its successor's, or evict it."""
         for _ in range(_IDENTITY_ATTEMPT_COUNT):
-            if await self._probe_own_address():
+            if await self._identity.check_address():
                 return
             await asyncio.sleep(_IDENTITY_RETRY_SECONDS)
         raise messages.ClusterError(self._describe_identity_problem(node))
 
-    async def _probe_own_address(self) -> bool:
-        """Return whether this supervisor answers at the host's address. Two machines may have the host's files."""
-        addresses = [host.address for host in self._context.config.hosts if host.name == self._host_name]
-        # An established connection would not follow a change of a DNS record or of a NAT rule.
-        with closing(RpcClient(self._probe_tls_context)) as rpc:
-            replies = await rpc.gather_replies(addresses, messages.GET_INSTANCE_ID, None, PROBE_TIMEOUT_SECONDS)
-        if replies:
-            self._is_replaced = self._instance_id not in replies.values()
-        return self._instance_id in replies.values()
-
     def _describe_identity_problem(self, node: NodeConfig) -> str:
         problem = (
-            f"this supervisor does not answer at {self._context.config.get_host(self._host_name).address}: "
-            "restart it if the host's address has changed; otherwise another machine has replaced this one"
+            f"this supervisor does not answer at {self._context.config.get_host(self._host_name).address} for every "
+            "host: restart it if the host's address has changed; otherwise another machine has replaced this one, or "
+            "a firewall blocks the port"
         )
         if is_certificate_issued_for(self._directory, node.hostname):
             return problem
@@ -266,7 +255,7 @@ class Supervisor:
 
     async def _run_study_coordinators(self) -> None:
         async def wait_for_replacement() -> None:
-            while not self._is_replaced:
+            while not self._identity.is_replaced:
                 await asyncio.sleep(_RECONCILE_INTERVAL_SECONDS)
 
         fork_client = self._get_fork_client(Role.COORDINATOR)

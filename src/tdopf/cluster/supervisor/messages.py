@@ -1,5 +1,6 @@
 """The RPC methods of a supervisor, and the events of its fork server."""
 
+from math import inf
 from types import NoneType
 
 import msgspec
@@ -32,6 +33,26 @@ class Vote(msgspec.Struct, frozen=True):
     is_granted: bool = False  # In a reply: whether the request was granted.
 
 
+class InstanceId(msgspec.Struct, frozen=True):
+    host_name: str
+    machine_id: str  # Of one boot and one cluster directory, whose lock admits one supervisor at a time.
+    process_id: str  # Random.
+
+
+class LeaseRequest(msgspec.Struct, frozen=True):
+    """``hostname`` and ``port`` are the address of the requester's host at the configuration's ``revision``."""
+
+    instance: InstanceId
+    revision: int
+    hostname: str
+    port: int
+
+
+class LeaseReply(msgspec.Struct, frozen=True):
+    instance: InstanceId | None  # The host's supervisor that answered at its address. The requester's own is a grant.
+    other_grant_age_seconds: float = inf  # Of the last grant to another machine of the host.
+
+
 class ForkEvent(msgspec.Struct, frozen=True):
     """A node has started, or has ended with ``exit_status`` (the negated signal number if it was killed)."""
 
@@ -44,7 +65,8 @@ GET_PROCESSES = Method("supervisor.get_processes", NoneType, list[ProcessState])
 # Both take a node name. A stopped node stays down until it is started or its supervisor restarts.
 STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
-GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, str)  # Random, for each supervisor process.
+GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, InstanceId)
+RENEW_HOST_LEASE = Method("supervisor.renew_host_lease", LeaseRequest, LeaseReply)
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
