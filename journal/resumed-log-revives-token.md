@@ -13,12 +13,15 @@
 - A gateway answers 503 to a token that is behind its counter, until another gateway restores the rotation or any `resume` replaces it.
   It also stores a lost counter again.
 - Hosts that are rebuilt from `init`'s directories start without a recovery. `resume --accept-data-loss` now replaces the initial tokens of a cluster without grids.
-  Until then they are valid: every disk is as at the first start, so nothing can tell.
-- A generated token with one flipped bit in `tokens.json` is no edit.
+  Until then they are valid: every disk is as at the first start, so nothing can tell. That has a strict expected failure. Rejected: creating the tokens at
+  the first start, or letting `init`'s directories expire. Both would break first starts that work.
+- A generated token with one flipped bit in `tokens.json` is no edit. One that the operator chose still is, since `secret-1` to `secret-3` flips one bit too.
 
 A second independent test cut a host off before the command's end. Its gateway then refused every token while `/readyz` gave 200. That now gives 503, and
 a host removes a record that is a minute old once a majority of the etcd members' hosts lacks it. By that test's reading, storage nodes that had lost marks
 were verified during an interrupted command, and could confirm a token to a gateway that had missed it. They now wait for its end.
+A third reading asked the same of a node whose own host had missed the command. Nodes now ask a majority of the etcd members' hosts. Asking in the gateway
+instead would have ended reads without a quorum.
 
 **Rejected.** Stopping the gateways during the replacement, as a rebuild did. Their memory may hold the only copy of a lost mark, so they now keep running and answer 503.
 

@@ -1,6 +1,7 @@
 """What a gateway answers while it may not know the newest rotation."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from types import SimpleNamespace
@@ -11,7 +12,12 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import astuple, replace
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.evidence import format_token_counter, read_current_marks
+from tdopf.cluster.catalog.evidence import (
+    advance_counter,
+    format_token_counter,
+    read_current_marks,
+    read_min_token_generations,
+)
 from tdopf.cluster.catalog.tokens import (
     apply_revocations,
     compute_token_digest,
@@ -266,3 +272,26 @@ async def test_only_a_loss_of_data_lowers_the_known_etcd_revision(cluster):
         assert access.etcd_revision == written_revision
         await access.refresh_rotations()
         assert access.etcd_revision < written_revision
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+async def test_new_token_exceeds_a_lost_generation_from_a_clock_that_was_ahead(cluster, is_rotation):
+    async with cluster.connect() as context:
+        await advance_counter(context.blobs, format_token_counter("read"), int(1000 * (time.time() + 86_400)))
+        if is_rotation:
+            async with run_access_control(cluster, "first") as gateway:
+                await gateway.access.rotate_token("read", generate_tokens().read, overlap_seconds=0)
+        else:
+            await apply_revocations(context, {}, ["read"])
+        new_token = decode_rotations([await context.etcd.get(keys.TOKENS + "read")])["read"].token
+    async with run_access_control(cluster, "added") as gateway:
+        assert await get_statuses(gateway, cluster.tokens.read, new_token) == [401, 200]
+
+
+async def test_replacement_ignores_the_commands_clock_and_advances_the_counter(cluster):
+    async with cluster.connect() as context:
+        with patch.object(CLUSTER_CLOCK, "get_time", return_value=time.time() + 86_400):
+            await apply_revocations(context, {}, ["read"])
+        generation = decode_rotations([await context.etcd.get(keys.TOKENS + "read")])["read"].generation
+        assert generation <= 1000 * time.time()
+        assert await read_min_token_generations(context.blobs, 60) == {"read": generation}

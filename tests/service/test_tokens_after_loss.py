@@ -1,3 +1,4 @@
+import shutil
 import time
 from functools import partial
 from unittest.mock import patch
@@ -12,8 +13,9 @@ from tdopf.cluster.runtime.token_replacement import SET_TOKEN_REPLACEMENT
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor import operations
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
-from testbed.deployment import start_deployment
+from testbed.deployment import RunningDeployment, start_deployment
 from testbed.service import open_http, run_tdopf
+from tests.support.known_failures import mark_known_failure
 
 
 def rotate_read_token(cluster):
@@ -129,3 +131,44 @@ def test_gateway_that_missed_the_end_of_a_resume_is_unready_and_recovers(deploym
     with open_http(deployment, deployment.tokens.read) as session:
         assert session.get("/readyz").status_code == session.get("/v1/grids").status_code == 503
     wait_until(lambda: list_saved_token_statuses(deployment) == [200, 200], timeout=180)
+
+
+def test_empty_storage_nodes_that_missed_an_interrupted_resume_confirm_no_token(tmp_path):
+    with start_deployment(tmp_path, "abcde", 0, INFRASTRUCTURE_ROLES, replica_count=3) as cluster:
+        for name, host_name in (("storage-0", "d"), ("storage-1", "e")):
+            run_tdopf("cluster", "move-node", name, host_name, "--data-dir", cluster.path)
+        for host_name in "abc":
+            cluster.get_host(host_name).directory.token_replacement_path.touch()
+        nodes = cluster.config.get_nodes(Role.STORAGE)
+        cluster.wait_until_ready()
+        for node in nodes:
+            cluster.stop_node(node.name)
+            cluster.get_host(node.host).erase_disk(node.name)
+        for node in nodes:
+            cluster.start_node(node.name, wait=False)
+        cluster.wait_until_ready()
+        time.sleep(2)  # A storage node looks for an etcd quorum every 0.1 s.
+        with pytest.raises(StorageUnavailableError):
+            cluster.run(read_current_marks)
+
+
+@mark_known_failure("every disk is as it was before the first start")
+def test_initial_token_stays_revoked_after_a_rebuild_from_the_directories_of_init(tmp_path):
+    def copy_and_start_host(cluster, name):
+        shutil.copytree(cluster.get_host(name).path, tmp_path / name)
+        start_host(cluster, name)
+
+    start_host = RunningDeployment.start_host
+    with (
+        patch.object(RunningDeployment, "start_host", copy_and_start_host),
+        start_deployment(tmp_path, "abc", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster,
+    ):
+        rotate_read_token(cluster)
+        cluster.destroy()
+        for name in "abc":
+            shutil.rmtree(cluster.get_host(name).path)
+            shutil.copytree(tmp_path / name, cluster.get_host(name).path)
+            start_host(cluster, name)
+        cluster.wait_until_ready()
+        wait_until(lambda: read_status(cluster, cluster.get_status().token) == 200)
+        assert read_status(cluster, cluster.tokens.read) == 401

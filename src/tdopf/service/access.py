@@ -158,7 +158,8 @@ class AccessControl:
             await self.refresh_rotations()
             if self._find_level(token) not in (Access.PUBLIC, Access[scope.upper()]):
                 raise HttpError(409, f"the new {scope} token is already the token of another scope")
-            rotation = rotate_token(self._rotations[scope], token, overlap_seconds, now)
+            counter = self._marked_generations.get(scope, 0)
+            rotation = rotate_token(self._rotations[scope], token, overlap_seconds, now, counter)
             try:
                 if await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0)):
                     break

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import math
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
@@ -12,6 +13,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_prefix
 from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.errors import DamagedRecordError
+from tdopf.cluster.catalog.evidence import advance_counter, format_token_counter, read_min_token_generations
 from tdopf.cluster.config.directory import Tokens, generate_tokens, is_generated_token
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import EtcdClient
@@ -20,6 +22,7 @@ from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
 
 _READ_TIMEOUT_SECONDS = 1.0
 _REPLICA_TIMEOUT_SECONDS = 3.0
@@ -45,9 +48,12 @@ def compute_token_digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="surrogateescape")).hexdigest()
 
 
-def _compute_next_generation(current: TokenRotation, min_time: float = 0.0) -> int:
-    """Return at least the time in milliseconds, which exceeds the generation of any rotation that etcd has lost."""
-    return max(current.generation + 1, int(1000 * max(CLUSTER_CLOCK.get_time(), min_time)))
+def _compute_next_generation(current: TokenRotation, now: float, counter: int = 0) -> int:
+    """Return at least the time in milliseconds, which exceeds the generation of any rotation that etcd has lost.
+
+    The storage nodes' ``counter`` also covers a lost generation that came from a clock that was ahead.
+    """
+    return int(max(current.generation + 1, counter + 1, 1000 * now))
 
 
 def decode_rotations(items: Iterable[KeyValue]) -> Rotations:
@@ -86,7 +92,7 @@ def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation
         if rotation is None:
             rotation = TokenRotation(0, digest, token)
         elif digest not in rotation.known_digests and not _is_damaged_token(token, rotation):
-            generation = _compute_next_generation(rotation)
+            generation = _compute_next_generation(rotation, CLUSTER_CLOCK.get_time())
             rotation = TokenRotation(generation, digest, token, retired_digests=rotation.known_digests)
         resolved[scope] = rotation
     return resolved
@@ -115,13 +121,15 @@ async def write_rotation(etcd: EtcdClient, scope: str, rotation: TokenRotation, 
     ).succeeded
 
 
-def rotate_token(current: TokenRotation, token: str, overlap_seconds: float, now: float) -> TokenRotation:
+def rotate_token(
+    current: TokenRotation, token: str, overlap_seconds: float, now: float, counter: int = 0
+) -> TokenRotation:
     """Make ``token`` the current one. No earlier token stays valid for longer than ``overlap_seconds``."""
     earlier = current.expiry_times | {compute_token_digest(current.token): now + overlap_seconds}
     earlier.pop(compute_token_digest(token), None)
     expiry_times = {digest: min(time, now + overlap_seconds) for digest, time in earlier.items()}
     unexpired = {digest: time for digest, time in expiry_times.items() if time > now}
-    generation = _compute_next_generation(current)
+    generation = _compute_next_generation(current, CLUSTER_CLOCK.get_time(), counter)
     return TokenRotation(generation, current.file_token_digest, token, unexpired, current.known_digests)
 
 
@@ -175,30 +183,46 @@ async def apply_revocations(
     scope is one of ``replaced_scopes``, whose tokens all end at once.
     """
     new_tokens = asdict(generate_tokens())
-    now, _ = await measure_time_bounds(context)
+    bounds, _ = await measure_time_bounds(context)
+    # In a command, ``CLUSTER_CLOCK`` is the local clock.
+    now = bounds.earliest if math.isfinite(bounds.earliest) else CLUSTER_CLOCK.get_time()
+    counters = await read_min_token_generations(context.blobs, QUERY_TIMEOUT_SECONDS) or {}
     while True:
         items = await read_checked_prefix(context.etcd, keys.TOKENS)
         rotations = resolve_rotations(context.tokens, {}) | decode_rotations(items)
         updated = {
-            scope: _revoke_digests(rotations[scope], revocations, token, now.earliest, scope in replaced_scopes)
+            scope: _revoke_digests(
+                rotations[scope], revocations, token, now, counters.get(scope, 0), scope in replaced_scopes
+            )
             for scope, token in new_tokens.items()
         }
         writes = [
             create_record_put(keys.TOKENS + scope, each) for scope, each in updated.items() if each != rotations[scope]
         ]
         if not writes:
-            return tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)
+            break
         revisions = {keys.TOKENS + scope: 0 for scope in new_tokens} | {item.key: item.mod_revision for item in items}
         await context.etcd.transact([Compare.mod_revision(*each) for each in revisions.items()], writes)
+    scopes = tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)
+    # The counters would confirm the earlier tokens to a gateway without etcd. The other gateways retry this.
+    with suppress(StorageUnavailableError):
+        for scope in scopes:
+            await advance_counter(context.blobs, format_token_counter(scope), rotations[scope].generation)
+    return scopes
 
 
 def _revoke_digests(
-    current: TokenRotation, revocations: Mapping[str, float], new_token: str, now: float, is_replaced: bool
+    current: TokenRotation,
+    revocations: Mapping[str, float],
+    new_token: str,
+    now: float,
+    counter: int,
+    is_replaced: bool,
 ) -> TokenRotation:
     rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
     is_revoked = is_replaced or (digest in revocations and digest not in current.retired_digests)
     if current.token == new_token or not is_revoked:
         return rotation
-    generation = _compute_next_generation(current, now)
+    generation = _compute_next_generation(current, now, counter)
     expiry_times = {} if is_replaced else {digest: revocations[digest]}
     return TokenRotation(generation, current.file_token_digest, new_token, expiry_times, rotation.known_digests)

@@ -1,6 +1,7 @@
 """The hosts' record that etcd may have lost a revocation, and that the tokens are not replaced yet."""
 
 import asyncio
+from contextlib import suppress
 from types import NoneType
 
 from tdopf.cluster.config.schema import HostConfig, Role, compute_majority
@@ -46,6 +47,15 @@ async def is_etcd_awaiting_token_replacement(context: ClusterContext) -> bool:
     if not any(replies):
         raise EtcdUnavailableError("no majority of the etcd members' hosts confirms that the tokens are current")
     return True
+
+
+async def is_etcd_authoritative(context: ClusterContext) -> bool:
+    """Return whether etcd has a quorum, and its tokens await no replacement. This host may have missed the record."""
+    if not context.directory.has_token_replacement_record():
+        with suppress(EtcdUnavailableError):
+            statuses = await context.get_node_statuses(context.config.get_nodes(Role.ETCD))
+            return any(statuses.values()) and not await is_etcd_awaiting_token_replacement(context)
+    return False
 
 
 async def set_token_replacement(context: ClusterContext, *, is_pending: bool) -> None:

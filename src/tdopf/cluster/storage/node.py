@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from tdopf.cluster.config.schema import Address, ClusterConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig
 from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS, ClockReading
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.runtime.token_replacement import is_etcd_authoritative
 from tdopf.cluster.storage import messages
 from tdopf.cluster.storage.compaction import run_compaction
 from tdopf.cluster.storage.digest import BlobRef
@@ -151,17 +152,13 @@ async def run_storage(context: NodeContext) -> None:
         nodes = context.config.storage_groups[context.node.storage_group]
         return [node.address for node in nodes if node.name != context.node.name]
 
-    async def has_etcd_quorum() -> bool:
-        if context.directory.has_token_replacement_record():  # That quorum is no authority yet.
-            return False
-        return any((await context.get_node_statuses(context.config.get_nodes(Role.ETCD))).values())
-
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
     store = BlobStore(context.data_directory, settings.min_free_bytes)
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
     repairer = Repairer(store, committer, marks, context.rpc, get_peers, context.data_directory)
+    has_etcd_quorum = partial(is_etcd_authoritative, context)
     mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config, has_etcd_quorum)
     node = StorageNode(store, committer, mark_exchange, repairer)
     handlers = node.get_handlers(partial(context.directory.get_config, max_age_seconds=0.0), context.node.storage_group)
