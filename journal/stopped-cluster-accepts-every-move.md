@@ -9,6 +9,9 @@
 **Fix.** `apply` refuses that change there. `cluster up` applies the same edit, and waits until the member has joined.
 A second independent test showed that it did not: a recovery started the member with its former peer URL. `cluster up` now restarts such a member.
 
+The first test's script ignores the refusals, so all three edits accumulate in `cluster.toml`. `cluster up` then rightly refuses the file, and the script
+takes the stopped cluster for the bug. The message now says which edits to undo.
+
 **Cost.** None.
 
 **Test.** `tests/cluster/supervisor/test_offline_moves.py`.

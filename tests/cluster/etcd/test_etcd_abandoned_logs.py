@@ -6,7 +6,8 @@ import pytest
 
 from tdopf.cluster.etcd.recovery_plan import Assurance, MemberDisk, RecoveryBlockedError, exclude_abandoned_logs
 from tdopf.cluster.etcd.wal import LogPosition
-from testbed.cluster import start_cluster, wait_until
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
+from testbed.deployment import start_deployment
 from testbed.service import run_tdopf
 from tests.cluster.etcd.test_etcd_availability import put_value, read_replica
 from tests.cluster.etcd.test_etcd_rejoin import list_kept_directories
@@ -55,3 +56,22 @@ def test_two_conflicting_logs_wait_for_the_third_or_for_the_operator():
         exclude_abandoned_logs(disks, {("a", "b")}, 3, Assurance.DISKS_ARE_CURRENT)
     remaining = exclude_abandoned_logs(disks, {("a", "b")}, 3, Assurance.LOSS_IS_ACCEPTED)
     assert [name for name, disk in remaining.items() if disk.has_entries] == ["b"]
+
+
+def test_moved_members_log_with_lost_writes_is_kept_as_diverged(tmp_path):
+    with start_deployment(tmp_path, "abcd", 0, INFRASTRUCTURE_ROLES, replica_count=3) as cluster:
+        cluster.stop_node("etcd-2")
+        for _ in range(3):
+            put_value(cluster, b"lost")
+        cluster.get_host("a").stop()
+        cluster.stop_node("etcd-1")
+        directory = cluster.get_host("a").directory.get_node_directory("etcd-0")
+        cluster.get_host("b").erase_disk("etcd-1")
+        for name in ("etcd-1", "etcd-2"):
+            cluster.start_node(name, wait=False)
+        run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:])
+        run_tdopf("cluster", "move-node", "etcd-0", "d", "--data-dir", cluster.path)
+        cluster.wait_until_ready("etcd-0")
+        cluster.start_host("a")
+        wait_until(lambda: not (directory / "data").exists())
+        assert any(b"lost" in path.read_bytes() for path in directory.glob("diverged/1/member/wal/*.wal"))

@@ -83,6 +83,16 @@ async def prepare_rejoin(
     return binary, name_peer_urls(members, member.config)
 
 
+async def has_log_diverged(member: EtcdMember, config: ClusterConfig, rpc: RpcClient) -> bool:
+    """Return whether this host's directory of ``member`` has a committed entry that the serving cluster lacks."""
+    log = await member.read_log() or LogState(None, 0)
+    if not member.get_peers():  # The only member moves without its data.
+        return log.position is not None
+    if not (statuses := await member.client.read_statuses(member.get_peers())):
+        raise EtcdError(f"no peer of {member.config.name} reports its status")
+    return await _compare_logs(member, log, config, rpc, statuses) is _LogComparison.DIVERGED
+
+
 def _find_defect(member: EtcdMember, log: LogState, voter_id: int | None, comparison: _LogComparison) -> str | None:
     """Return why the directory cannot be used, if it cannot."""
     defects = {

@@ -102,7 +102,8 @@ def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
         moved = list_moved_nodes(replicas, updated)
         if len(moved) > 1:
             raise InputError(
-                f"move one {moved[0].role} node at a time, not {len(moved)}; a new hostname or port is a move too"
+                f"move one {moved[0].role} node at a time, not {len(moved)}; a new hostname or port is a move too: "
+                f"undo the edits of all but one of {', '.join(node.name for node in moved)}, as in adopted-cluster.toml"
             )
         for node in moved:
             host_name = updated.get_node(node.name).host

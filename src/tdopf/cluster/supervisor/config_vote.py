@@ -54,8 +54,9 @@ async def cast_vote(directory: ClusterDirectory, request: VoteRequest) -> Vote:
     vote = replace(vote, promised_ballot=request.ballot)
     if request.proposal:
         vote = replace(vote, accepted_ballot=request.ballot, accepted=request.proposal)
-    # Unlike msgspec's encoder, this one keeps a setting of inf.
-    write_durably(directory.config_vote_path, json.dumps(to_builtins(vote)).encode())
+    with directory.release_config_space():
+        # Unlike msgspec's encoder, this one keeps a setting of inf.
+        write_durably(directory.config_vote_path, json.dumps(to_builtins(vote)).encode())
     return replace(vote, is_granted=True)
 
 

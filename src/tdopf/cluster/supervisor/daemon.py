@@ -102,7 +102,8 @@ def stop_supervisor(directory: ClusterDirectory) -> bool:
         process = psutil.Process(pid)
         process.terminate()
         process.resume()
-        while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+        # The status is that of the main thread. The descriptors stay open until the last thread has exited.
+        while process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1):
             if time.monotonic() > deadline:
                 process.kill()
             time.sleep(_POLL_SECONDS)

@@ -18,6 +18,7 @@ from tdopf.cluster.etcd.host_lease import HostLease
 from tdopf.cluster.etcd.isolated import delete_scratch_copies
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.process import get_data_directory
+from tdopf.cluster.etcd.rejoin import has_log_diverged
 from tdopf.cluster.etcd.replica_reads import ReplicaReader
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState
@@ -74,6 +75,11 @@ class EtcdMembers:
                 cleanup.cancel()
                 del self._enabled[config.name]
 
+    async def check_join(self, config: NodeConfig) -> None:
+        """Raise unless this host has free ports for the member, and an executable that its peers accept."""
+        async with self._open_unassigned_member(config) as member:
+            await member.find_binary_for_join()
+
     def clear_evidence(self) -> None:
         for evidence in self._evidence.values():
             evidence.clear()
@@ -91,9 +97,21 @@ class EtcdMembers:
                 probe = (await recovery.survey_members(context.config, context.rpc, [member.name])).probes.get(
                     member.name
                 )
-                is_unused = member in context.config.nodes and member.name not in self._enabled
-                if is_unused and probe and probe.activity.is_serving and probe.disk.is_witness:
-                    archive_directory(path)
+                if probe and probe.activity.is_serving and probe.disk.is_witness:
+                    await self._archive_member(member)
+
+    async def _archive_member(self, successor: NodeConfig) -> None:
+        async with self._open_unassigned_member(successor) as member:
+            has_diverged = await has_log_diverged(member, self._context.config, self._context.rpc)
+        if successor in self._context.config.nodes and successor.name not in self._enabled:
+            path = archive_directory(member.data_directory, has_diverged)
+            if has_diverged:
+                logger.error("kept an etcd directory with writes that the cluster lacks", extra={"path": str(path)})
+
+    def _open_unassigned_member(self, config: NodeConfig) -> aclosing[EtcdMember]:
+        """Return this host's directory and clients for a member that it does not run."""
+        evidence = DiskEvidence(get_data_directory(self._context.directory, config.name))
+        return aclosing(EtcdMember(self._context, config, ProcessState(config.name), evidence, is_damaged))
 
     async def _free_space_periodically(self, member: EtcdMember) -> None:
         """Delete the member's replaced directories before they take the reserve that garbage collection needs."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import shutil
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -46,6 +47,7 @@ logger = logging.getLogger(__name__)
 _RECONCILE_INTERVAL_SECONDS = 1.0
 _CONFIG_PULL_INTERVAL_SECONDS = 15.0
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
+_MIN_REPLICA_BYTES = 128 << 20  # etcd preallocates this much.
 _IDENTITY_ATTEMPT_COUNT, _IDENTITY_RETRY_SECONDS = 50, 0.05
 # An earlier release calls these without the vote and the checks that protect a majority's data.
 _UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
@@ -116,6 +118,7 @@ class Supervisor:
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
             messages.REQUEST_VOTE: lambda request: cast_vote(self._directory, request),
+            messages.CHECK_MOVE_TARGET: self._check_move_target,
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
             messages.GET_CERTIFICATE: lambda _: self._directory.certificate_path.read_bytes(),
             messages.SET_CERTIFICATE: self._set_certificate,
@@ -164,11 +167,20 @@ class Supervisor:
 
     async def _set_certificate(self, pem: bytes) -> None:
         """Restart the gateways, which read the file once. etcd reads it for each connection."""
-        write_durably(self._directory.certificate_path, pem)
+        with self._directory.release_config_space():
+            write_durably(self._directory.certificate_path, pem)
         async with self._reconcile_lock:
             self._reconciled = None
             await cancel_tasks([self._tasks.pop(node) for node in list(self._tasks) if node.role is Role.GATEWAY])
         await self._reconcile_nodes()
+
+    async def _check_move_target(self, node: NodeConfig) -> None:
+        """Raise unless this host can store a new configuration, and start the replica ``node`` without data."""
+        if (free_bytes := shutil.disk_usage(self._directory.path).free) < _MIN_REPLICA_BYTES:
+            raise RefusedError(f"its disk has {free_bytes} bytes free; expected at least {_MIN_REPLICA_BYTES}")
+        write_durably(self._directory.adopted_config_path, self._directory.adopted_config_path.read_bytes())
+        if node.role is Role.ETCD:
+            await self._etcd_members.check_join(node)
 
     def _get_state(self, node_name: str) -> ProcessState:
         return self._states.get(node_name) or ProcessState(

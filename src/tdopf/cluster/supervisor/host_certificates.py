@@ -2,13 +2,24 @@
 
 import logging
 
-from tdopf.cluster.config.certificates import extend_certificate, require_authority
+from tdopf.cluster.config.certificates import extend_certificate, is_certificate_issued_for, require_authority
+from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, VALIDATION_TIMEOUT_SECONDS
 from tdopf.cluster.supervisor.messages import GET_CERTIFICATE, SET_CERTIFICATE
+from tdopf.filesystem.durability import write_durably
 
 logger = logging.getLogger(__name__)
+
+
+def extend_own_certificate(directory: ClusterDirectory, updated: ClusterConfig) -> None:
+    """Make the certificate of a stopped one-machine cluster valid for its hostnames in ``updated`` too."""
+    host_name, path = updated.hosts[0].name, directory.certificate_path
+    if not all(is_certificate_issued_for(directory, hostname) for hostname in updated.list_hostnames(host_name)):
+        require_authority(directory)
+        if extended := extend_certificate(directory, path.read_bytes(), host_name, updated.list_hostnames(host_name)):
+            write_durably(path, extended)
 
 
 async def update_host_certificates(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.provisioning import initialize_single_host
-from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, Role
 from tdopf.cluster.etcd.binary import find_etcd
 from tdopf.cluster.etcd.membership import find_voter_id, list_members
 from tdopf.cluster.etcd.messages import EtcdError
@@ -23,16 +23,16 @@ from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.config_changes import rebase_edit
 from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
+from tdopf.cluster.supervisor.host_certificates import extend_own_certificate
 from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.cluster.supervisor.operations import start_node, stop_node
 from tdopf.cluster.supervisor.status import (
     READY_TIMEOUT_SECONDS,
     ClusterStatus,
     get_cluster_status,
-    wait_for_resume_command,
     wait_until_ready,
+    wait_until_ready_or_blocked,
 )
-from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.cpu import count_cores
 from tdopf.filesystem.durability import create_directory
 from tdopf.model.errors import InputError
@@ -106,7 +106,10 @@ def start_local_cluster(
                 stop_supervisor(directory)
                 on_failure.callback(stop_supervisor, directory)
                 _launch_cluster(directory, config, port, stop_with_caller)
-        resume_command = run_with_context(path, lambda context: _wait_until_ready_or_blocked(context, timeout))
+        member_names = {member.name for member in config.get_nodes(Role.ETCD)}
+        resume_command = run_with_context(
+            path, lambda context: wait_until_ready_or_blocked(context, _wait_for_nodes(context, timeout), member_names)
+        )
         on_failure.pop_all()
     if resume_command:
         raise ClusterError(f"the supervisor runs, but etcd may have lost data, and waits for:\n  {resume_command}")
@@ -122,17 +125,6 @@ def stop_cluster(path: Path) -> bool:
     directory = ClusterDirectory(path)
     directory.read_host_name()
     return stop_supervisor(directory)
-
-
-async def _wait_until_ready_or_blocked(context: ClusterContext, timeout: float) -> str | None:
-    """Return None once every node serves, or the command for which etcd waits."""
-    ready = asyncio.create_task(_wait_for_nodes(context, timeout))
-    blocked = asyncio.create_task(wait_for_resume_command(context))
-    try:
-        await asyncio.wait([ready, blocked], return_when=asyncio.FIRST_COMPLETED)
-        return ready.result() if ready.done() else blocked.result()
-    finally:
-        await cancel_tasks([ready, blocked])
 
 
 async def _wait_for_nodes(context: ClusterContext, timeout: float) -> None:
@@ -165,6 +157,9 @@ def _read_local_edit(directory: ClusterDirectory, current: ClusterConfig, replic
         return current
     edited = rebase_edit(directory, directory.read_edited_config(), current)
     check_transition(current, edited)
+    for gateway in edited.get_nodes(Role.GATEWAY):
+        if not ports.is_port_free(Address(listen_host := edited.get_listen_host(gateway), 0)):
+            raise InputError(f"{directory.config_path}: {gateway.name} cannot listen on {listen_host} on this machine")
     return edited
 
 
@@ -205,11 +200,13 @@ def _launch_cluster(
                 candidates = ports.sample_gateway_ports() if is_new else [gateway.port]
             else:
                 candidates = [min(first_port + index, 65535), *(ports.sample_gateway_ports() if index else ())]
-            port, lock = ports.reserve_gateway_port(candidates)
+            gateway = replace(gateway, hostname=ports.GATEWAY_HOSTNAME) if is_new else gateway
+            port, lock = ports.reserve_gateway_port(candidates, config.get_listen_host(gateway))
             descriptors.append(locks.enter_context(lock).fileno())
-            config = layout.replace_nodes(config, [replace(gateway, hostname=ports.GATEWAY_HOSTNAME, port=port)])
+            config = layout.replace_nodes(config, [replace(gateway, port=port)])
         if is_new:
             initialize_single_host(directory, config)
-        elif config != directory.read_config():
+        extend_own_certificate(directory, config)
+        if config != directory.read_config():
             directory.write_config(replace(config, revision=config.revision + 1), replaces_edit=True)
         spawn_supervisor(directory, descriptors, stop_with_caller=stop_with_caller)

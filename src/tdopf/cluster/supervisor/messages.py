@@ -6,7 +6,7 @@ from types import NoneType
 import msgspec
 
 from tdopf.cluster.config.directory import Tokens
-from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig
 from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.transport.method import Method
 
@@ -72,5 +72,6 @@ GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
 GET_CERTIFICATE = Method("supervisor.get_certificate", NoneType, bytes)  # The host's host.pem.
 SET_CERTIFICATE = Method("supervisor.set_certificate", bytes, NoneType)  # It must be for the same key.
+CHECK_MOVE_TARGET = Method("supervisor.check_move_target", NodeConfig, NoneType)
 REQUEST_VOTE = Method("supervisor.request_vote", VoteRequest, Vote)
 ADOPT_CONFIG = Method("supervisor.adopt_config", ClusterConfig, NoneType)

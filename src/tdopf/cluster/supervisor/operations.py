@@ -38,7 +38,7 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid
 from tdopf.cluster.supervisor.host_certificates import update_host_certificates
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
-from tdopf.cluster.supervisor.status import wait_until_ready
+from tdopf.cluster.supervisor.status import wait_until_ready, wait_until_ready_or_blocked
 from tdopf.cluster.supervisor.token_evidence import list_outdated_scopes, read_newest_generations
 from tdopf.cluster.transport.method import Method
 from tdopf.filesystem.durability import remove_durably, write_durably
@@ -46,6 +46,7 @@ from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
 
+_MAX_RECOVERY_COUNT = 3
 _COMMAND_TIMEOUT_SECONDS = 30.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
@@ -82,7 +83,7 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
                 if has_log:
                     required_generations |= await read_newest_generations(context)
                 await set_token_replacement(context, is_pending=True)
-            await recover_cluster(context.config, context.rpc, survey.probes, assurance)
+            await _recover_until_serving(context, set(survey.probes), assurance)
         except RecoveryBlockedError as error:
             advice = "pass --accept-data-loss to resume anyway" if error.required_assurance else "start more hosts"
             raise ClusterError(f"cannot resume: {error}; {advice}") from error
@@ -214,6 +215,18 @@ async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Se
         await _wait_until_drained(context, draining, _DRAIN_TIMEOUT_SECONDS)
         names = {worker.name for worker in draining}
         await update_config(context, lambda config: layout.assign_relays(layout.remove_nodes(config, names)))
+
+
+async def _recover_until_serving(context: ClusterContext, member_names: set[str], assurance: Assurance) -> None:
+    """The supervisors do not keep ``assurance``, so they cannot repeat a recovery in which a member fails to start."""
+    members = [member for member in context.config.get_nodes(Role.ETCD) if member.name in member_names]
+    for _ in range(_MAX_RECOVERY_COUNT):
+        await recover_cluster(context.config, context.rpc, [member.name for member in members], assurance)
+        if not await wait_until_ready_or_blocked(context, wait_until_ready(context, members), member_names):
+            return
+    raise ClusterError(
+        f"etcd has no quorum after {_MAX_RECOVERY_COUNT} recoveries; see the logs of {', '.join(sorted(member_names))}"
+    )
 
 
 async def _is_unprovisioned(context: ClusterContext, host: HostConfig) -> bool:

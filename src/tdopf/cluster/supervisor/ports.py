@@ -21,7 +21,7 @@ def choose_loopback_hostname() -> str:
 
 
 def is_port_free(address: Address) -> bool:
-    with socket.socket() as probe:
+    with socket.socket(socket.AF_INET6 if ":" in address.host else socket.AF_INET) as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
             probe.bind(address)
@@ -34,18 +34,18 @@ def sample_gateway_ports() -> list[int]:
     return random.SystemRandom().sample(_GATEWAY_PORTS, 100)
 
 
-def reserve_gateway_port(candidates: Iterable[int]) -> tuple[int, socket.socket]:
+def reserve_gateway_port(candidates: Iterable[int], hostname: str = GATEWAY_HOSTNAME) -> tuple[int, socket.socket]:
     """Return the first free port of ``candidates``, and a lock that excludes other clusters while it stays open.
 
     The lock is a name in the abstract socket namespace, which the kernel releases when its last holder exits.
     """
     lock = socket.socket(socket.AF_UNIX)
     for port in candidates:
-        if is_port_free(Address(GATEWAY_HOSTNAME, port)):
+        if is_port_free(Address(hostname, port)):
             try:
                 lock.bind(f"\0tdopf-gateway-port-{port}")
             except OSError:
                 continue
             return port, lock
     lock.close()
-    raise InputError(f"port {port} is not available on {GATEWAY_HOSTNAME}: free it, or choose another with --port")
+    raise InputError(f"port {port} is not available on {hostname}: free it, or choose another with --port")

@@ -4,6 +4,8 @@ import asyncio
 import time
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.etcd.membership import find_voter_id, list_members
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberDisk
 from tdopf.cluster.runtime.context import ClusterContext
@@ -16,10 +18,11 @@ from tdopf.cluster.storage.messages import (
     REQUEST_TIMEOUT_SECONDS,
 )
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, list_moved_nodes, list_replica_sets
-from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, ClusterError
-from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.supervisor.messages import CHECK_MOVE_TARGET, GET_CONFIG_REVISION, ClusterError
+from tdopf.cluster.transport.method import RemoteError, RpcError, is_remote_error
 
 _READY_TIMEOUT_SECONDS = 30.0
+_TARGET_TIMEOUT_SECONDS = 300.0  # The host may have to download etcd.
 _POLL_SECONDS = 0.5
 _MAX_REPAIR_REQUESTS = 1000  # For each poll. The nodes' own anti-entropy copies a larger backlog.
 
@@ -72,7 +75,8 @@ class _ReplicaMove:
         replicas: list[NodeConfig],
     ) -> None:
         self._context, self._config, self._node, self._replicas = context, current, node, replicas
-        self._target = updated.get_host(updated.get_node(node.name).host)
+        self._successor = updated.get_node(node.name)
+        self._target = updated.get_host(self._successor.host)
         self._majority = compute_majority(len(replicas))
         self._unreplicated: dict[int, set[BlobRef]] | None = None  # By bucket.
 
@@ -85,13 +89,10 @@ class _ReplicaMove:
             return f"its data must remain on {self._majority} other replicas, and these are not ready: {names}"
         if self._node.name not in running_names:
             return None
-        try:
-            if needs_target and self._target.name != self._node.host:
-                await self._context.rpc.call(
-                    self._target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS
-                )
-        except RpcError as error:
-            return f"the supervisor of host {self._target.name} is not reachable: {error}"
+        if self._node.role is Role.ETCD and (problem := await self._find_unfinished_move()):
+            return problem
+        if needs_target and self._target.name != self._node.host and (problem := await self._find_target_problem()):
+            return problem
         try:
             blob_count = await self._replicate_blobs(ready) if self._node.role is Role.STORAGE else 0
         except RpcError as error:
@@ -102,6 +103,30 @@ class _ReplicaMove:
             f"{blob_count} of its blobs are on fewer than {self._majority} other replicas "
             "(if their disks are full, move the replica with the fewest stored bytes first)"
         )
+
+    async def _find_unfinished_move(self) -> str | None:
+        """A successor joins only after each earlier one, so until then a further move would only take away a vote."""
+        if not await self._context.etcd.is_member_serving(self._node.address, timeout=PROBE_TIMEOUT_SECONDS):
+            return None
+        try:
+            # A member has no name until its first start.
+            started = [member for member in await list_members(self._context.etcd) if member.get("name")]
+        except EtcdError as error:
+            return f"the etcd members cannot be listed: {error}"
+        names = [node.name for node in self._replicas if node != self._node and not find_voter_id(started, node)]
+        return f"{', '.join(names)} has not joined etcd since its own move" if names else None
+
+    async def _find_target_problem(self) -> str | None:
+        rpc, target = self._context.rpc, self._target
+        try:
+            await rpc.call(target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
+            await rpc.call(target.address, CHECK_MOVE_TARGET, self._successor, timeout=_TARGET_TIMEOUT_SECONDS)
+        except RemoteError as error:
+            if not is_remote_error(error, NotImplementedError):  # A host of directory version 3.
+                return f"host {target.name} cannot run it: {error.message}"
+        except RpcError as error:
+            return f"the supervisor of host {target.name} is not reachable: {error}"
+        return None
 
     async def _probe_replicas(self) -> tuple[set[str], set[str]]:
         """Return the names of the replicas that answer, and of those that have caught up."""

@@ -3,7 +3,7 @@
 import asyncio
 import shlex
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence, Set
 from typing import Any, Literal
 
 import msgspec
@@ -20,6 +20,7 @@ from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.supervisor.config_exchange import pull_config
 from tdopf.cluster.supervisor.daemon import SUPERVISOR_NAME, get_supervisor_pid
 from tdopf.cluster.supervisor.messages import GET_PROCESSES, STOPPED_PROBLEM, ClusterError
+from tdopf.cluster.transport.tasks import cancel_tasks
 
 # The first start after installation compiles the solver's kernels.
 READY_TIMEOUT_SECONDS = 900.0
@@ -129,13 +130,25 @@ def _has_started(status: NodeStatus | None, accepts_copying: bool) -> bool:
     return status is not None and (status.is_ready or (accepts_copying and status.details.get("is_copying", False)))
 
 
-async def wait_for_resume_command(context: ClusterContext) -> str:
-    """Return the command that resumes etcd, once every member's supervisor answers and etcd still waits for it."""
+async def wait_until_ready_or_blocked(
+    context: ClusterContext, readiness: Awaitable[None], member_names: Set[str]
+) -> str | None:
+    """Return None after ``readiness``, or the command for which etcd waits although ``member_names`` are reachable."""
+    ready = asyncio.ensure_future(readiness)
+    blocked = asyncio.create_task(_wait_for_resume_command(context, member_names))
+    try:
+        await asyncio.wait([ready, blocked], return_when=asyncio.FIRST_COMPLETED)
+        return ready.result() if ready.done() else blocked.result()
+    finally:
+        await cancel_tasks([ready, blocked])
+
+
+async def _wait_for_resume_command(context: ClusterContext, member_names: Set[str]) -> str:
     blocked_count = 0
     while True:
         await asyncio.sleep(_RESUME_POLL_SECONDS)
         survey = await survey_members(context.config, context.rpc)
-        command = None if survey.errors else _format_resume_command(context, survey)
+        command = None if survey.errors.keys() & member_names else _format_resume_command(context, survey)
         blocked_count = blocked_count + 1 if command else 0
         if command and blocked_count >= _RESUME_POLL_COUNT:
             return command
