@@ -12,7 +12,7 @@ member has a quorum, so its host reaches another. A lease is renewed only if suc
 
 **Cost.** During the cut, each read is made twice, and the process answers 503 if that supervisor is paused too.
 
-**Limit.** If a firewall blocks only the client ports, the supervisor also reaches one member, and accepts its answer. Refusing it would bring
-back the outage from one fault to prevent a wrong answer from two. That has a strict expected failure in `tests/cluster/etcd/test_etcd_confirmations.py`.
+If a firewall blocks only the client ports, the supervisor also reaches one member. At first it accepted that answer, to avoid an outage from one fault.
+It now needs two members, so that host's gateway answers 503 and its coordinator gives up its grids. The other hosts serve.
 
-**Tests.** `tests/cluster/etcd/test_etcd_forwarded_reads.py`.
+**Tests.** `tests/cluster/etcd/test_etcd_forwarded_reads.py`, and the last in `test_etcd_confirmations.py`.

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-from tdopf.cluster.etcd.host_lease import LEASE_PROBLEM
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
 from testbed.network import create_network
@@ -77,6 +76,6 @@ def test_members_resume_without_an_operator_after_every_lease_has_ended(cluster)
     cluster.get_host("c").kill_all()
     with cluster.network.cut_links([("a", "b")]):
         for name in ("etcd-0", "etcd-1"):
-            wait_until(lambda name=name: LEASE_PROBLEM in cluster.get_process_state(name).problem)
+            wait_until(lambda name=name: "no majority" in cluster.get_process_state(name).problem)
     cluster.wait_until_ready("etcd-0", "etcd-1")
     assert get_value(cluster) == b"saved"

@@ -43,8 +43,14 @@ ReadForwarder = Callable[[Address, ReadTransaction], Awaitable[TransactionResult
 
 class TransactionSender:
     def __init__(
-        self, endpoints: EtcdEndpoints, confirmations: Confirmations, forward_read: ReadForwarder | None = None
+        self,
+        endpoints: EtcdEndpoints,
+        confirmations: Confirmations,
+        forward_read: ReadForwarder | None = None,
+        min_member_count: int = 1,
     ) -> None:
+        """A read needs ``min_member_count`` members, if the cluster has that many, even while fewer are reachable."""
+        self._min_member_count = min_member_count
         self._forward_read = forward_read
         self._endpoints = endpoints
         self._confirmations = confirmations
@@ -84,8 +90,11 @@ class TransactionSender:
         member_count, confirmations = len(self._endpoints.get_addresses()), self._confirmations
         revision = 0  # If a concurrent write separates the responses, they are requested again at the newest revision.
 
+        def count_required(responses: Responses) -> int:
+            return max(confirmations.count_required(responses), min(self._min_member_count, member_count))
+
         def count_missing(responses: Responses) -> int:
-            majority = confirmations.count_required(responses)
+            majority = count_required(responses)
             is_separated = (
                 not (comparisons or revision) and len(responses) >= majority and len(list_revisions(responses)) > 1
             )
@@ -100,7 +109,7 @@ class TransactionSender:
             body = encode_transaction(comparisons, gets, failure)
             responses = await self._endpoints.fetch_responses(request, body, count_missing, confirmations.start_probing)
             agreed = {address: responses[address] for address in find_agreeing_members(responses)}
-            if len(agreed) >= (majority := confirmations.count_required(responses)):
+            if len(agreed) >= (majority := count_required(responses)):
                 self._endpoints.prefer_members(agreed)
                 if not isinstance(response := next(iter(agreed.values())), EtcdError):
                     is_minority = len(agreed) < compute_majority(member_count)
