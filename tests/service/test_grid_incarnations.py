@@ -38,3 +38,12 @@ def test_grid_that_is_behind_its_mark_fails_neither_the_list_nor_monitoring(clus
     metrics = http.get("/metrics").text
     assert 'tdopf_latest_stale{grid="behind"} 1.0' in metrics and f'tdopf_pending_cases{{grid="{grid}"}}' in metrics
     client.delete_grid("behind")
+
+
+def test_list_of_grids_shows_a_grid_that_etcd_has_lost(cluster, client, http):
+    cluster.run(lambda context: context.blobs.advance_mark("missing", 10**16))
+    try:
+        wait_until(lambda: http.get("/v1/grids/missing").status_code == 503)
+        assert "missing" in http.get("/v1/grids").text
+    finally:
+        client.delete_grid("missing")

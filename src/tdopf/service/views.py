@@ -40,6 +40,11 @@ def describe_grid(grid: GridRecord, study_counts: dict[str, int]) -> GridInfo:
     )
 
 
+def describe_lost_grid(name: str) -> GridInfo:
+    """Describe a grid whose record etcd has lost or damaged. Model version 0 stands for its unknown model."""
+    return GridInfo(name, ModelInfo(0, "", 0, 0, 0, datetime.fromtimestamp(0, UTC)), GridPolicy(), None, 0)
+
+
 def describe_case(case: CaseRecord) -> Case:
     return Case(
         grid=case.grid,

@@ -26,7 +26,7 @@ from tdopf.service.handlers.parameters import GridName
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
-from tdopf.service.views import describe_grid, describe_model
+from tdopf.service.views import describe_grid, describe_lost_grid, describe_model
 
 ROUTES = RouteTable("Grids")
 
@@ -36,12 +36,12 @@ async def list_grids(gateway: Gateway) -> list[GridInfo]:
     """List the grids.
 
     A grid whose requests are refused because etcd has lost data has an `error`, and no `latest_forecast_time`.
+    If its whole record is lost, its model has the number 0.
     """
     grids = await gateway.catalog.list_grids()
-    return [
-        replace(describe_grid(record, grids.study_counts), error=grids.errors.get(record.name))
-        for record in grids.records
-    ]
+    infos = {name: describe_lost_grid(name) for name in grids.errors}
+    infos |= {record.name: describe_grid(record, grids.study_counts) for record in grids.records}
+    return [replace(infos[name], error=grids.errors.get(name)) for name in sorted(infos)]
 
 
 @ROUTES.add(
