@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.forecast import split_status_column
 from tdopf.model.transmission import TransmissionNetwork
 
 _ROUNDING_TOLERANCE_MVA = 1e-9
@@ -22,6 +23,8 @@ def scale_branch_loads(
         return network
     ends = np.column_stack([branches.from_index, branches.to_index])
     is_opened = own.branches.in_service & ~branches.in_service
+    if "in_service" in columns:  # A line that is open at one end keeps its load until its outage is stated.
+        is_opened |= split_status_column(own, columns["in_service"])[1] == 0
 
     def compute_change(part: FloatArray, own_total: FloatArray, name: str) -> FloatArray:
         total = columns[name][: len(own_total)] if name in columns else np.full(len(own_total), np.nan)
