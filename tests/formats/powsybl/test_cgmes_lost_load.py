@@ -32,3 +32,11 @@ def test_consuming_equivalent_is_lost_load(tmp_path):
     model.add_line("L2", "B", "C")
     model.add_injection("TOWN", "C", 80)
     assert compute_lost_load(apply_forecast(model, tmp_path, "element,scale\n"), 1) == pytest.approx(80)
+
+
+def test_pump_is_lost_load(tmp_path):
+    model = CgmesModel()
+    model.add_line("L2", "B", "C")
+    model.add_machine("PUMP", "C", (0, 100))
+    model.update("PUMP", {"RotatingMachine.p": 80, "operatingMode": ":SynchronousMachineOperatingMode.motor"})
+    assert compute_lost_load(apply_forecast(model, tmp_path, "element,scale\n"), 1) == pytest.approx(80)

@@ -42,7 +42,7 @@ class OutageScreener:
         islands = self._topology.list_affected_islands(outage)
         is_lost = np.any([island.is_lost for island in islands], axis=0)
         is_stopped = np.any([island.is_stopped for island in islands], axis=0)
-        is_load = self._sources.is_fixed & (self._sources.p_mw < 0)
+        is_load = self._sources.is_generator & (self._sources.p_mw < 0)
         lost_generation_mw = float(self._sources.p_mw[is_stopped & self._sources.is_generator & ~is_load].sum())
         load_mw = compute_consumer_load(self._network.buses).real
         lost_generation_mw += float((load_mw - self._network.buses.load_mw)[is_lost].clip(min=0).sum())  # Imports.
