@@ -6,7 +6,7 @@
 
 **Cause.** pypowsybl has no bus at such a node, and the importer took each one out of service.
 
-**Fix.** The node is in service if its generators' schedules are within 10% of its load, and their ranges cover it.
+**Fix.** The node is in service if its generators' schedules are above 0 and below twice its load, and their ranges cover it.
 
 **Failed attempt.** Judging only by the ranges started a stopped wind farm for its auxiliary load, so its forecast of 0 MW made the grid infeasible.
 A second independent test found that. The first test's machine was also scheduled at 0 MW, and stays out of service unless it is given 40 MW.
@@ -19,3 +19,6 @@ A second independent test found that. The first test's machine was also schedule
 
 A further independent test found that such an island was still switched off, without a warning, if its consumer was an `EquivalentInjection`,
 whose schedule cancelled the generator's. A negative schedule now counts as consumption.
+
+The schedule first had to be within 10% of the load, which switched off a machine scheduled at 35 MW for 40 MW. A machine at 0 MW is stopped in the model,
+so it stays out of service, with a warning, until a forecast gives it `in_service`. Another independent test found that this warning omitted consuming equivalents.

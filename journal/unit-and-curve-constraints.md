@@ -40,3 +40,10 @@ With 616 units that each join three unrelated buses, fill-in made the full-scale
 
 **Tests.** `tests/solver/transmission/test_units_and_polygons.py`, the variants with units and polygons in `tests/support/transmission_networks.py`,
 and `tests/formats/powsybl/test_cgmes_{unit_minimum,unit_reserve,remaining_machine,curve_fitting}.py`.
+
+## Later leads that needed no change
+
+- A machine's `scale` of 0.2 gives it the same maximum whether or not another machine of its unit has a `p_mw`.
+- `ratedS` does not limit Q, which has its own limits in the model. A CGMES converter without a curve or limit has no data that bounds Q, and gets a warning.
+- Of 495 results with curves of zero width, every MATPOWER export reads back and contains its setpoints. An unsolved export can be refused, but no command writes one from CGMES.
+- By reading: an N-1 island with only an equivalent of fixed P and free Q is screened like one whose generators are at their limits, as a shortage or as `not_converged`.

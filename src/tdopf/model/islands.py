@@ -253,7 +253,7 @@ def _describe_shutdown_cause(network: TransmissionNetwork, generator_index: int)
 
 
 def describe_unserved_load(network: TransmissionNetwork) -> list[str]:
-    """Return a warning for each of the load, the exchanges and the shunt load of the buses that are out of service."""
+    """Return a warning for each kind of consumption at the buses that are out of service."""
     buses, warnings = network.buses, []
     if (rows := ~buses.in_service & (compute_consumer_load(buses) != 0)).any():
         warnings.append(
@@ -266,6 +266,14 @@ def describe_unserved_load(network: TransmissionNetwork) -> list[str]:
             f"{exchange_mw.clip(min=0).sum():g} MW of exports and {abs(exchange_mw.clip(max=0).sum()):g} MW of imports "
             f"are not served, at out-of-service bus {format_bus_numbers(buses.number[rows])}"
         )
+    if (generators := network.generators).is_scheduled is not None:
+        own = get_statuses(network)  # The shutdown of an island has its own warning.
+        rows = own.generators & ~own.buses[generators.bus_index] & generators.is_scheduled & (generators.p_max_mw < 0)
+        if rows.any():
+            warnings.append(
+                f"{-generators.p_max_mw[rows].sum():g} MW of scheduled consumption are not served, "
+                f"at out-of-service bus {format_bus_numbers(np.unique(buses.number[generators.bus_index[rows]]))}"
+            )
     rows = ~buses.in_service & (abs(buses.shunt_mw) > 0)
     if abs(buses.shunt_mw[rows]).sum() >= _SHUNT_LOAD_MIN_MW:
         warnings.append(

@@ -14,7 +14,7 @@ from tdopf.model.capability import compute_curve_range, compute_reactive_extent
 from tdopf.model.errors import InputError
 
 _EQUIVALENT_CLASSES = ("ExternalNetworkInjection", "EquivalentInjection")
-_ISLAND_BALANCE_TOLERANCE = 0.1  # Of the load.
+_ISLAND_SCHEDULE_RATIO_MAX = 2.0  # To the load. A larger schedule is that of a plant before it was disconnected.
 
 
 def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Generator]:
@@ -105,7 +105,7 @@ def energise_self_supplied_buses(generators: list[Generator], network: Any) -> N
         demand = np.array([demand_mva.real, demand_mva.imag])
         can_balance = lowest[0] < highest[0] and ((lowest <= demand) & (demand <= highest)).all()
         consumed_mw = demand_mva.real - scheduled_mw.clip(max=0).sum()
-        is_running = abs(scheduled_mw.sum() - demand_mva.real) < _ISLAND_BALANCE_TOLERANCE * consumed_mw
+        is_running = 0 < scheduled_mw.clip(min=0).sum() < _ISLAND_SCHEDULE_RATIO_MAX * consumed_mw
         bus.in_service = bool(is_running and can_balance)
 
 
