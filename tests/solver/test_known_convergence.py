@@ -55,9 +55,8 @@ def test_ungrounded_secondary_at_its_resonance_passes_the_release_check(tmp_path
         assert solve_table(grid, f"feeder,element,scale\nf,load.a,{percent / 100}\n")
 
 
-@mark_known_failure("a rated branch of 1e-7 pu or less stalls every run", ConvergenceError)
+@mark_known_failure("at 1e-11 pu, a flow's rounding error exceeds the tolerance", ConvergenceError)
 def test_rated_branch_of_almost_no_impedance_has_a_result():
-    for reactance_pu in (1e-7, 1e-8, 1e-9):
-        for index in range(8):
-            values = {"reactance_pu": reactance_pu, "resistance_pu": 0, "charging_pu": 0}
-            solve_verified_network(update_rows(create_network(), "branches", index, **values))
+    for index in range(8):
+        values = {"reactance_pu": 1e-11, "resistance_pu": 0, "charging_pu": 0}
+        solve_verified_network(update_rows(create_network(), "branches", index, **values))

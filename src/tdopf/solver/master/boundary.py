@@ -97,7 +97,7 @@ class FeederModels:
     def compute_voltage_residuals(self, point: MasterPoint) -> FloatArray:
         """Return the stationarity residual in the voltage of each bus with a feeder, and 0 for any other bus."""
         residuals, buses = np.zeros(len(self._voltage)), self.attachment.bus_index
-        residuals[buses] = point.stationarity[2 * buses + 1]
+        residuals[buses] = point.scaled_stationarity[2 * buses + 1]
         return residuals
 
     def compute_window_distances(

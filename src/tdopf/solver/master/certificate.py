@@ -73,7 +73,7 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
     imbalance, excess = point.balance + point.softness.balance * master.y, np.maximum(-point.inequality, 0.0)
 
     # An angle or a power moves by about 1 pu, and a voltage by less if a feeder's limit pins it.
-    stationarity = abs(point.stationarity)
+    stationarity = abs(point.scaled_stationarity)
     by_voltage, curvature = stationarity[1 : master.y.size : 2], attachment.sum_by_bus(replies[:, Reply.CURVATURE])
     distance = np.divide(2 * by_voltage, curvature, out=np.full(len(curvature), np.inf), where=curvature > 0)
     by_voltage *= np.minimum(distance, NOMINAL_VOLTAGE_RADIUS)

@@ -53,7 +53,7 @@ def _compute_gradient_error(point: MasterPoint, models: FeederModels, curvature:
 def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArray) -> Residuals:
     """``power`` is the master's P and Q of each feeder. Means over the feeders are weighted by their sizes."""
     replies, master, scale = models.replies, point.iterate, point.dual_scale
-    stationarity = abs(point.stationarity) / (PRICE_SCALE * scale)
+    stationarity = abs(point.scaled_stationarity) / (PRICE_SCALE * scale)
     # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
     curvature = abs(models.attachment.sum_by_bus(replies[:, Reply.CURVATURE]))
     stationarity[1 : master.y.size : 2] /= 1 + curvature / _PINNING_CURVATURE

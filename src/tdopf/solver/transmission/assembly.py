@@ -20,7 +20,12 @@ CURVATURE_MAX = 1e16
 
 @compile_kernel
 def compute_inequality_weights(
-    model: Formulation, flow_gradient: FloatArray, s: FloatArray, z: FloatArray, softness: float
+    model: Formulation,
+    flow_gradient: FloatArray,
+    s: FloatArray,
+    z: FloatArray,
+    softness: float,
+    regularization_max: float,
 ) -> tuple[FloatArray, FloatArray]:
     """Return ``z / (s + shift * z)`` and ``shift``, the coefficient of dz in each linearized inequality."""
     weight, shift = np.empty(len(s)), np.empty(len(s))
@@ -28,7 +33,7 @@ def compute_inequality_weights(
         shift[row] = 0.0 if row < model.angle_start else softness + 1 / CURVATURE_MAX
     for row in range(len(flow_gradient)):
         squared_norm = flow_gradient[row, 0] ** 2 + flow_gradient[row, 1] ** 2 + flow_gradient[row, 2] ** 2
-        shift[model.flow_start + row] = softness + squared_norm * (1 / CURVATURE_MAX)
+        shift[model.flow_start + row] = softness + min(squared_norm * (1 / CURVATURE_MAX), regularization_max)
     for row in range(len(s)):
         weight[row] = z[row] / (s[row] + shift[row] * z[row])
     return weight, shift
