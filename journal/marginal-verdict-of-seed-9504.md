@@ -43,7 +43,13 @@ It tests the search's convergence, and does not exclude another local minimum.
 now says so. That agrees with Ipopt. Two runs from that point, with costs weighted by 10⁻³ and 10⁻⁵, failed after 178 and 104 iterations. As the first diagnosis, on the unshifted
 network, the same search stays at a violation of 1.5·10⁻⁶ pu for 200 iterations. The runs come within 1 to 5·10⁻⁵ pu, at a fifth more cost than 01:15.
 
-**Still open.** 01:20 is not published. It has no expected failure of its own: all its stages take 90 s, and its right outcome with whole positions is unknown.
+**A continuation** lowered every feeder's voltage minimum, and then restored it in steps, each a warm run from the last solution:
+
+| Lowered by, in pu | 10⁻³ | 3·10⁻⁴ | 10⁻⁴ | 5·10⁻⁵ | 2·10⁻⁵ | 0 |
+|---|---|---|---|---|---|---|
+| Cost with whole positions, in $/h | 405,697 | 426,352 | 440,879 | 447,792 | Fails | Fails |
+
+**Still open.** 01:20 is not published. Whether whole positions exist is unknown; its strict expected failure asks for a result.
 `tests/solver/test_known_convergence.py` has small cases without an outcome near a threshold.
 
 **Test.** `tests/solver/test_marginal_verdict.py`, which needs the public data.
