@@ -22,6 +22,12 @@ reading. Now only a loss of etcd's data lowers it. The error message also claime
 A gateway that was paused, or got no answer from etcd, cannot order a request against the writes of that period. It refuses,
 since the other choice could undo a later write. The Python client and the command line repeat the write.
 
+**Failed attempt.** Accepting the write whenever its connection is still open passed the expected failure. Four tests of late writes then failed: a deletion
+removed a later forecast, and a rotation restored a revoked token.
+
+No complete fix exists. If the gateway's machine is suspended, it receives the request on resumption, whether the client sent it before or after the other
+write. It has the same bytes and the same etcd state in both cases, and one of them must be refused.
+
 | Option, not built | Why not |
 |---|---|
 | Store each write's cluster time, and compare it with the arrival | A resumed host's time is behind for some seconds, so its writes would look earlier, and a late write could undo them |

@@ -140,6 +140,7 @@ class GridStore:
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
         self._acknowledged_marks: dict[str, Mark] = {}  # By a majority. A mark that was read may be on one node.
+        self._mark_writes = ReadBatcher(self._write_marks)  # Every reader of a new correction needs its mark.
         self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
         self._history_id: bytes | None = None  # As last read from etcd.
         self._mark_confirmation = MarkConfirmation()
@@ -476,13 +477,16 @@ class GridStore:
             for name, mark in marks.items()
             if mark > min(stored.get(name, Mark()), self._acknowledged_marks.get(name, Mark()))
         }
-        await asyncio.gather(
-            *(
-                self._blobs.advance_mark(mark.format_stored_name(name), mark.microseconds)
-                for name, mark in missing.items()
-            )
-        )
+        if missing:
+            await self._mark_writes.read(frozenset(missing.items()))
         self._acknowledged_marks |= missing
+
+    async def _write_marks(self, requests: list[frozenset[tuple[str, Mark]]]) -> list[None]:
+        marks = {entry for request in requests for entry in request}
+        await asyncio.gather(
+            *(self._blobs.advance_mark(mark.format_stored_name(name), mark.microseconds) for name, mark in marks)
+        )
+        return [None] * len(requests)
 
     async def _read_name(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
         """Return the grid record and the tombstone of ``name``, as a majority has them at one revision."""
