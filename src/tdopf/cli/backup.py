@@ -51,13 +51,13 @@ def restore_cluster(
     """
     from tdopf.cluster.backup.directory import BackupDirectory
     from tdopf.cluster.backup.restore import restore_backup
+    from tdopf.cluster.supervisor.config_exchange import synchronize_config
 
-    directory = BackupDirectory(backup_directory)
-    _run_copy(
-        data_directory,
-        lambda context, progress: restore_backup(context, directory, number, progress, grid_names),
-        as_json,
-    )
+    async def restore_grids(context: "ClusterContext", report_progress: "ReportProgress") -> "BackupReport":
+        await synchronize_config(context)
+        return await restore_backup(context, BackupDirectory(backup_directory), number, report_progress, grid_names)
+
+    _run_copy(data_directory, restore_grids, as_json)
 
 
 def _run_copy(

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import logging
 import math
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
@@ -15,7 +16,7 @@ from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.errors import DamagedRecordError
 from tdopf.cluster.catalog.evidence import advance_counter, format_token_counter, read_min_token_generations
 from tdopf.cluster.config.directory import Tokens, generate_tokens, is_generated_token
-from tdopf.cluster.config.schema import Role
+from tdopf.cluster.config.schema import Role, compute_majority
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError, Get, KeyValue, get_prefix_end
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
@@ -23,6 +24,8 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
+
+logger = logging.getLogger(__name__)
 
 _READ_TIMEOUT_SECONDS = 1.0
 _REPLICA_TIMEOUT_SECONDS = 3.0
@@ -155,12 +158,16 @@ async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
 
 
 async def read_current_tokens(context: ClusterContext) -> Tokens:
-    """Return the tokens in effect or, while etcd is unavailable, those of ``tokens.json``."""
-    rotations: Rotations = {}
-    with suppress(EtcdError, DamagedRecordError):
-        rotations = decode_rotations(
-            await read_checked_prefix(context.etcd, keys.TOKENS, timeout=_READ_TIMEOUT_SECONDS)
-        )
+    """Return the tokens in effect or, if no majority of etcd's members is reachable, the newest known ones."""
+    try:
+        items = await read_checked_prefix(context.etcd, keys.TOKENS, timeout=_READ_TIMEOUT_SECONDS)
+        rotations = decode_rotations(items)
+    except (EtcdError, DamagedRecordError):
+        replicas = await read_replica_rotations(context)
+        if len(replicas) < compute_majority(len(context.config.get_nodes(Role.ETCD))):
+            logger.warning("no majority of the etcd members confirms the tokens, which may have been rotated since")
+        records = [record for replica in replicas for record in replica.items()]
+        rotations = dict(sorted(records, key=lambda record: record[1].generation))
     return Tokens(**{scope: state.token for scope, state in resolve_rotations(context.tokens, rotations).items()})
 
 

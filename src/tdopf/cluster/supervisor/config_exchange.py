@@ -71,6 +71,28 @@ async def pull_config(context: ClusterContext) -> ClusterConfig:
     return config or own
 
 
+async def synchronize_config(context: ClusterContext) -> None:
+    """Make the reachable hosts run the configuration that the command uses.
+
+    Hosts that were rebuilt from an earlier ``cluster.toml`` may know no host from which to fetch the later revision.
+    """
+    await pull_config(context)
+    newest = context.config
+    configs = await _fetch_configs(context, newest.hosts, 0)
+    outdated = [config for config in configs if config.revision < newest.revision]
+    if not outdated or not context.directory.has_adopted_config():
+        return
+    for config in outdated:
+        moved = [node.name for nodes in list_replica_sets(config) for node in list_moved_nodes(nodes, newest)]
+        if moved and not await _fetch_configs(context, config.hosts, config.revision + 1):
+            raise InputError(
+                f"the cluster's configuration has revision {newest.revision}, but some hosts run revision "
+                f"{config.revision}, with {', '.join(moved)} at other addresses: to give up those replicas, stop these "
+                f"hosts, and copy {context.directory.adopted_config_path} over their file of that name"
+            )
+    await send_config(context, newest, newest.hosts)
+
+
 async def send_config(context: ClusterContext, config: ClusterConfig, hosts: Sequence[HostConfig]) -> list[str]:
     """Have the supervisors of ``hosts`` adopt ``config``; return the names of the hosts that have not."""
 

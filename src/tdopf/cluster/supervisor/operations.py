@@ -33,7 +33,12 @@ from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.storage.marks import synchronize_marks
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
-from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, pull_config, validate_successor
+from tdopf.cluster.supervisor.config_exchange import (
+    PROBE_TIMEOUT_SECONDS,
+    pull_config,
+    synchronize_config,
+    validate_successor,
+)
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid
 from tdopf.cluster.supervisor.host_certificates import update_host_certificates
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
@@ -67,7 +72,7 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
     A loss may include a revocation. The tokens are then replaced, unless the storage nodes show that they are current,
     or do not contradict ``keeps_tokens``. A repetition completes a replacement that was interrupted.
     """
-    await pull_config(context)
+    await synchronize_config(context)
     survey = await survey_members(context.config, context.rpc)
     needs_evidence = assurance is Assurance.LOSS_IS_ACCEPTED and not keeps_tokens
     required_generations = dict.fromkeys(Tokens.__struct_fields__, math.inf)
