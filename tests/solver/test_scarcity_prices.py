@@ -23,3 +23,10 @@ def test_warm_run_converges_after_a_rescaled_result(tmp_path, scale):
     assert first["solve_path"][-1].startswith("rescaled:converged")
     assert second["warm_started"]
     assert second["master_iterations"] <= 40
+
+
+@pytest.mark.parametrize(("load_kw", "voltage_pu"), [(77, 0.827), (4743, 0.803), (100, 0.85), (83, 0.93), (286, 0.9)])
+def test_rescaled_run_follows_the_diagnosis_and_converges(tmp_path, load_kw, voltage_pu):
+    (summary,) = solve_load_scales(tmp_path, load_kw, voltage_pu, [1])
+    assert [entry.split(":")[0] for entry in summary["solve_path"]] == ["cold", "diagnosis", "rescaled"]
+    assert summary["master_iterations"] <= 150

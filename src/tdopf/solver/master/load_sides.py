@@ -108,7 +108,12 @@ def solve_with_loads_in_band(iterate: CoupledIterate, options: SolverOptions, ob
 
 
 def has_excesses_near_band(iterate: CoupledIterate) -> bool:
-    """Return whether a feeder that exceeds priced limits has a port for ``LoadSide.BAND``."""
+    """Return whether a feeder that exceeds priced limits has a port for ``LoadSide.BAND``.
+
+    At ``scarcity_cost_weight`` the network needs the excesses, so hard bounds on those loads would make it infeasible.
+    """
+    if iterate.weights.cost <= iterate.options.scarcity_cost_weight:
+        return False
     port_counts = iterate.replies[iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT]
     return bool(port_counts.any())
 
