@@ -15,6 +15,7 @@ That search missed a second peak, and in a further independent test 4 of 400 fea
 **Second fix.** After a failure, `master/curve_branching.py` solves the case over the curves' convex hulls. If that is infeasible, the verdict holds.
 Otherwise it splits each violating machine's range at its deepest reflex corner, and solves the part with the hull's dispatch first.
 It stops at the first solution at which no split binds, because that is a local minimum of the whole problem, with valid prices.
+A further independent test found that a verdict omitted its ramp limits, because the search without them was local. It now branches too.
 
 **Check.** 900 random networks had one to four jagged curves, some in a unit. 29 failed without the search, and it solves 15 of them.
 With the first solve made to fail, it solves all 584 of 1,200 cases that have a known feasible point, in a median of 3 further solves and at most 14.

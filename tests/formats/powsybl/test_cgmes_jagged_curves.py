@@ -6,6 +6,7 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
+from tdopf.solver.interface import InfeasibleError
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
 
@@ -15,9 +16,11 @@ CURVES = {
     "G4": [(0, 93), (70, 88), (200, 73)],
     "G5": [(0, 107), (90, 62), (110, 26), (120, 140), (200, 130)],
 }
+TABLE = b"element,p_mw,q_mvar,cost_per_mwh,measured_p_mw\nbus.1000002,540,351,,\ngen.*,,,30,\ngen.G1,,,10,\n"
 
 
-def test_reactive_load_within_the_curves_is_feasible(tmp_path):
+@pytest.fixture
+def grid(tmp_path):
     model = CgmesModel()
     model.update("G1", {"minQ": -1, "maxQ": 1}, "EQ")
     for name, points in CURVES.items():
@@ -28,6 +31,17 @@ def test_reactive_load_within_the_curves_is_feasible(tmp_path):
             properties = {"Curve": f"#C{name}", "xvalue": p_mw, "y1value": -q_mvar, "y2value": q_mvar}
             model.define("CurveData", f"{name}_{p_mw}", properties)
     (tmp_path / "model.zip").write_bytes(model.build_archive())
-    grid = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
-    table = b"element,p_mw,q_mvar,cost_per_mwh\nbus.1000002,540,351,\ngen.*,,,30\ngen.G1,,,10\n"
-    assert solve_grid(grid, parse_forecast(table, index_grid(grid)), process_count=1)
+    write_grid(tmp_path, "model.zip")
+    (tmp_path / "grid.toml").write_text('generator_ramps = "ramps.csv"\n' + (tmp_path / "grid.toml").read_text())
+    (tmp_path / "ramps.csv").write_text("element,ramp_mw\ngen.G3,5\ngen.G5,5\n")
+    return read_grid_directory(tmp_path, process_count=1)
+
+
+def test_reactive_load_within_the_curves_is_feasible(grid):
+    assert solve_grid(grid, parse_forecast(TABLE, index_grid(grid)), process_count=1)
+
+
+def test_verdict_names_the_ramp_limits(grid):
+    forecast = parse_forecast(TABLE + b"gen.G3,,,,0\ngen.G5,,,,0\n", index_grid(grid))
+    with pytest.raises(InfeasibleError, match="ramp limits are the cause"):
+        solve_grid(grid, forecast, process_count=1)

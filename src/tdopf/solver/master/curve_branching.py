@@ -6,6 +6,7 @@ relaxation is infeasible, so is the node. If its solution lies outside a curve, 
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
@@ -38,6 +39,14 @@ def solve_with_curve_branching(
         if is_due_to_feeder or not _compute_hulls(network.generators, _TOLERANCE_PU * network.base_mva):
             raise
         return _search_parts(solve_network, network, error, node_limit)
+
+
+def has_feasible_curve_part(solve_network: NetworkSolver, network: TransmissionNetwork) -> bool:
+    """Return whether ``network`` has curves that are not convex, and the search of their parts finds a solution."""
+    if _compute_hulls(network.generators, _TOLERANCE_PU * network.base_mva):
+        with suppress(InfeasibleError, ConvergenceError):
+            return bool(_search_parts(solve_network, network, ConvergenceError(), _NODE_LIMIT))
+    return False
 
 
 def _search_parts(
