@@ -17,8 +17,9 @@ The release check, the oracle, the balance of unloaded islands and N-1 screening
 - A row that the bounds imply is omitted, as is a bound that a row implies. Otherwise prices at `voltage_max_pu` are not unique.
 - N-1 screening needs that square root. A slope over a fixed 0.01 pu cycled at a fully loaded converter, so the slope is the secant over the last step.
 
-**Check.** Of 1,096 random networks of 12 to 118 buses with such devices, on four power bases, 797 are solved and verified, cold and then warm, in a median of
-11 cold iterations. Ipopt solves none of the other 299, which are `infeasible`. Where it solves a case, its cost is within 2e-6, or higher in three.
+**Check.** Of 2,237 random networks of 12 to 118 buses with such devices, on four power bases, 1,629 are solved and verified, in a median of 11 iterations.
+Ipopt solves none of the others: 607 are `infeasible`, and one has no verdict. Where both solve a case, the costs agree within 2e-6 in all but six.
+With 300 compensators and 30 DC lines, PGLib cases of up to 13,659 buses take at most two more iterations.
 
 **Cost.** Results of grids with these devices change, because the devices have more Q above their lowest voltage. Ten N-1 power flows of 14,200 on such networks,
 many with a fully loaded converter, converge with constant limits but not now. Some are a voltage collapse; the others alternate between control modes.

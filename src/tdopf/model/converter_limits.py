@@ -7,7 +7,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import DcLines, TransmissionNetwork
+from tdopf.model.transmission import Buses, DcLines, TransmissionNetwork
 
 _ROUNDING_TOLERANCE_PU = 1e-9
 
@@ -85,24 +85,38 @@ def freeze_reactive_ranges(network: TransmissionNetwork, voltage_pu: FloatArray)
     return replace(network, generators=generators, dc_lines=lines)
 
 
-def apply_converter_current_limits(network: TransmissionNetwork) -> tuple[TransmissionNetwork, list[str]]:
-    """Raise each ``voltage_min_pu`` at which a converter's least current exceeds its limit; also return warnings.
+def _compute_required_voltages(lines: DcLines) -> FloatArray:
+    """Return [line, (from, to)]: the voltage in per unit at which a converter's least power meets its current limit."""
+    required_pu, rows = np.zeros(lines.q_min_mvar.shape), lines.in_service
+    if lines.max_mva_per_pu is not None:
+        least_mvar = np.clip(0.0, lines.q_min_mvar[rows], lines.q_max_mvar[rows])
+        required_pu[rows] = np.hypot(compute_scheduled_power(lines)[rows], least_mvar) / lines.max_mva_per_pu[rows]
+    return required_pu
 
-    This excludes no feasible point. Raise ``InputError`` if no voltage suffices.
-    """
-    buses, lines = network.buses, network.dc_lines
+
+def compute_lowest_voltages(buses: Buses, lines: DcLines | None) -> FloatArray:
+    """Return each bus's ``voltage_min_pu``, or the higher voltage that the schedule of a converter at it needs."""
     if lines is None or lines.max_mva_per_pu is None:
-        return network, []
-    ends = np.nonzero(lines.in_service[:, None] & np.isfinite(lines.max_mva_per_pu))
-    bus_index, mva_per_pu = np.column_stack([lines.from_index, lines.to_index])[ends], lines.max_mva_per_pu[ends]
-    p_mw, lowest_pu = compute_scheduled_power(lines)[ends], buses.voltage_min_pu.copy()
-    least_mvar = np.abs(np.clip(0.0, lines.q_min_mvar[ends], lines.q_max_mvar[ends]))
-    required_pu, warnings = np.hypot(p_mw, least_mvar) / mva_per_pu, []
-    for row, bus, voltage_pu in zip(ends[0], bus_index, required_pu, strict=True):
+        return buses.voltage_min_pu
+    lowest_pu = buses.voltage_min_pu.copy()
+    np.maximum.at(lowest_pu, np.column_stack([lines.from_index, lines.to_index]), _compute_required_voltages(lines))
+    return lowest_pu
+
+
+def check_converter_schedules(network: TransmissionNetwork) -> list[str]:
+    """Return a warning for each converter that needs more than ``voltage_min_pu``.
+
+    Raise ``InputError`` if one needs more than ``voltage_max_pu``.
+    """
+    buses, lines, warnings = network.buses, network.dc_lines, []
+    if lines is None:
+        return []
+    required_pu = _compute_required_voltages(lines)
+    for row, end in np.argwhere(required_pu):
+        bus, voltage_pu = (lines.from_index, lines.to_index)[end][row], required_pu[row, end]
         text = f"dcline.{row + 1} needs {voltage_pu:g} pu at bus.{buses.number[bus]} for its converter's current limit"
         if voltage_pu > buses.voltage_max_pu[bus] + _ROUNDING_TOLERANCE_PU:
             raise InputError(f"{text}, but voltage_max_pu is {buses.voltage_max_pu[bus]:g}")
-        if voltage_pu > lowest_pu[bus] + _ROUNDING_TOLERANCE_PU:
-            lowest_pu[bus] = min(voltage_pu, buses.voltage_max_pu[bus])
-            warnings.append(f"{text}, which raises voltage_min_pu")
-    return replace(network, buses=replace(buses, voltage_min_pu=lowest_pu)), warnings
+        if voltage_pu > buses.voltage_min_pu[bus] + _ROUNDING_TOLERANCE_PU:
+            warnings.append(f"{text}, which is above voltage_min_pu")
+    return warnings

@@ -11,7 +11,7 @@ from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
-from tdopf.model.converter_limits import apply_converter_current_limits
+from tdopf.model.converter_limits import check_converter_schedules
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
@@ -117,8 +117,7 @@ def create_empty_forecast(header: GridHeader) -> Forecast:
     generators, limit_warnings = apply_unit_limits(extend_reactive_ranges(model, resolve_units(model, {})))
     network = replace(header.transmission, generators=generators)
     network, warnings = shut_down_unloaded_islands(network, header.name, header.feeder_bus_numbers)
-    network, converter_warnings = apply_converter_current_limits(network)
-    warnings += converter_warnings
+    warnings += check_converter_schedules(network)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
     is_shut_down = header.transmission.generators.in_service & ~network.generators.in_service
     feeders = OverrideTable(len(header.feeder_names))

@@ -5,7 +5,7 @@ import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.model.converter_limits import freeze_reactive_ranges
+from tdopf.model.converter_limits import compute_lowest_voltages, freeze_reactive_ranges
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import create_empty_forecast
@@ -29,8 +29,9 @@ def create_forecast(directory, power_mw, voltage_cells):
 )
 def test_converter_stays_within_imax_at_the_lowest_voltage(tmp_path, power_mw, voltage_cells, expected_pu):
     network = create_forecast(tmp_path, power_mw, voltage_cells).transmission
-    lines = freeze_reactive_ranges(network, network.buses.voltage_min_pu).dc_lines
-    assert network.buses.voltage_min_pu[2] == pytest.approx(expected_pu)
+    lowest_pu = compute_lowest_voltages(network.buses, network.dc_lines)
+    lines = freeze_reactive_ranges(network, lowest_pu).dc_lines
+    assert lowest_pu[2] == pytest.approx(expected_pu)
     assert np.hypot(power_mw, [lines.q_min_mvar[0, 1], lines.q_max_mvar[0, 1]]) == pytest.approx(100 * expected_pu)
     assert lines.q_max_mvar[0, 0] == 999
 

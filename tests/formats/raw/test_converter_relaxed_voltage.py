@@ -56,7 +56,7 @@ def test_case_is_published_verified_and_exported_at_a_lower_voltage_limit(grid, 
     solution = decode_transmission_solution(grid.header, files)
     check_transmission(findings := Findings(None), exported, solution, np.empty(0, int))
     assert findings.violations == []
-    assert exported.buses.voltage_min_pu[3] == forecast.transmission.buses.voltage_min_pu[3] < 0.81
+    assert exported.buses.voltage_min_pu[3] == 0.4
 
 
 def test_setpoint_is_refused_at_a_voltage_at_which_it_exceeds_the_current_limit(grid, forecast):

@@ -46,7 +46,7 @@ from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.branch_loads import describe_disconnected_sources, remove_branch_loads, scale_branch_loads
 from tdopf.model.branch_shunts import remove_branch_shunts
-from tdopf.model.converter_limits import apply_converter_current_limits
+from tdopf.model.converter_limits import check_converter_schedules
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import (
     Forecast,
@@ -141,8 +141,7 @@ def parse_forecast(
         shut_down_islands = shut_down_surplus_islands if is_lenient else shut_down_unloaded_islands
         network, island_warnings = shut_down_islands(network, source, feeder_buses)
         warnings += [*island_warnings, *_describe_feeder_outages(header.feeder_names, feeders)]
-    network, converter_warnings = apply_converter_current_limits(network)
-    warnings += converter_warnings
+    warnings += check_converter_schedules(network)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
     is_shut_down = is_available & ~network.generators.in_service
     forecast = Forecast(

@@ -7,7 +7,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
-from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
+from tdopf.model.converter_limits import compute_lowest_voltages, compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.model.islands import label_islands
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.transmission import compute_consumer_load
@@ -132,8 +132,10 @@ class OutageScreener:
         severity = (flow_mva / branches.rating_mva - 1) / options.reported_overload
         columns = (flow_mva, branches.rating_mva, self._base_flow_mva)
         add_violations("branch", np.arange(1, len(flow_mva) + 1), "apparent_power_max", "MVA", severity, *columns)
-        voltage = solution.voltage_pu
-        for limit, sign, bound in (("voltage_min", -1, buses.voltage_min_pu), ("voltage_max", 1, buses.voltage_max_pu)):
+        voltage, lines = solution.voltage_pu, self._point.network.dc_lines
+        lines = lines and replace(lines, in_service=is_running[~self._sources.is_generator].reshape(2, -1)[0])
+        lowest_pu = compute_lowest_voltages(buses, lines)
+        for limit, sign, bound in (("voltage_min", -1, lowest_pu), ("voltage_max", 1, buses.voltage_max_pu)):
             severity = np.where(is_energised, sign * (voltage - bound), 0) / options.reported_voltage_excess_pu
             add_violations("bus", buses.number, limit, "pu", severity, voltage, bound, self._base_voltage_pu)
         shortage = self._find_reserve_shortage(solution.slack_pu * self._network.base_mva, is_running, reserves_mw)

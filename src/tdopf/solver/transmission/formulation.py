@@ -26,8 +26,13 @@ from numpy.typing import NDArray
 from scipy import sparse
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
-from tdopf.model.converter_limits import VoltageDependentLimits, compute_reactive_ranges, list_voltage_dependent_limits
-from tdopf.model.transmission import Branches, Buses, TransmissionNetwork
+from tdopf.model.converter_limits import (
+    VoltageDependentLimits,
+    compute_lowest_voltages,
+    compute_reactive_ranges,
+    list_voltage_dependent_limits,
+)
+from tdopf.model.transmission import Branches, Buses, DcLines, TransmissionNetwork
 from tdopf.solver.transmission.converters import append_converters, compute_dc_gains
 from tdopf.solver.transmission.generator_model import (
     FIXED_WIDTH_PU,
@@ -105,7 +110,7 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     generators = build_generator_model(rows, base_mva)
     segments = generators.segments
 
-    lower, upper = _build_variable_bounds(network.buses, generators)
+    lower, upper = _build_variable_bounds(buses, network.dc_lines, generators)
     reactive, reactive_variable, is_implied = _build_voltage_dependent_rows(network, lower, upper)
     is_free = upper - lower > FIXED_WIDTH_PU
     limits = _interleave_columns(lower, upper)
@@ -224,12 +229,15 @@ def _interleave_columns(*columns: np.ndarray) -> np.ndarray:
     return np.column_stack(columns).ravel()
 
 
-def _build_variable_bounds(buses: Buses, generators: GeneratorModel) -> tuple[FloatArray, FloatArray]:
+def _build_variable_bounds(
+    buses: Buses, lines: DcLines | None, generators: GeneratorModel
+) -> tuple[FloatArray, FloatArray]:
     def build_side(angle: float, voltage_pu: FloatArray, generator_side: FloatArray) -> FloatArray:
         bus_side = _interleave_columns(np.full(len(voltage_pu), angle), voltage_pu)
         return np.append(np.where(np.repeat(buses.in_service, 2), bus_side, 0.0), generator_side)
 
-    widening = np.maximum(VOLTAGE_WIDTH_MIN_PU - (buses.voltage_max_pu - buses.voltage_min_pu), 0) / 2
+    width_pu = buses.voltage_max_pu - compute_lowest_voltages(buses, lines)
+    widening = np.maximum(VOLTAGE_WIDTH_MIN_PU - width_pu, 0) / 2
     return (
         build_side(-np.inf, buses.voltage_min_pu - widening, generators.lower),
         build_side(np.inf, buses.voltage_max_pu + widening, generators.upper),

@@ -7,6 +7,7 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
 from tdopf.model.arrays import FloatArray, encode_names
+from tdopf.model.converter_limits import compute_lowest_voltages
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
@@ -140,7 +141,8 @@ def _describe_branch(network: TransmissionNetwork, branch: int) -> str:
 
 def _describe_voltage_limit(point: MasterPoint, bus: int) -> str:
     buses = point.problem.network.buses
-    for name, limit in (("minimum", buses.voltage_min_pu[bus]), ("maximum", buses.voltage_max_pu[bus])):
+    lowest_pu = compute_lowest_voltages(buses, point.problem.network.dc_lines)
+    for name, limit in (("minimum", lowest_pu[bus]), ("maximum", buses.voltage_max_pu[bus])):
         if abs(point.iterate.voltage[bus] - limit) < 1e-4:
             return f", with the voltage at its {name} of {limit:g} pu"
     return ""
