@@ -9,6 +9,8 @@
 **Fix.** If those answer and no host remembers an agreement, the lower bound is the time that every answering host has reached. The deadlines of studies and batches also
 count the monotonic time since a process first saw them. Deletion still needs a majority of all hosts.
 
+**Failed attempt.** At first that bound was kept like a majority's. An independent test booted two fast clocks first, which then ended cases although a third host was right.
+
 **Cost.** If every running host's clock is ahead in that state, the cases that were pending before it end early.
 
 **Tests.** `test_batch_deadline_ends_after_a_reboot_without_half_of_the_hosts` and the next, in `tests/cluster/runtime/test_clock.py`.

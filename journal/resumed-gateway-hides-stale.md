@@ -7,7 +7,9 @@
 **Cause.** A read had its time confirmed only if something had been published during the suspension.
 
 **Fix.** A [jump of the wall clock](forecast-published-after-a-suspension.md) reveals most suspensions, but a virtual machine's pause can stop both clocks. So each
-request about a grid, each new leader and each study first reads the clocks of the etcd members' hosts. If their majority is ahead, it waits for the correction.
+request about a grid, each new leader and each study also reads the clocks of the etcd members' hosts. If their majority is ahead, it waits for the correction.
+
+**Failed attempt.** Reading the clocks before etcd timed out if the links returned late, as a second test showed. It now follows the read from etcd.
 
 **Cost.** One more round trip in a cluster of several hosts, which concurrent requests share. Without an answer from a majority of those supervisors, a
 request waits for up to 0.5 s, and then uses its host's time.

@@ -421,3 +421,15 @@ async def test_grid_serves_without_an_archive_that_lost_collections_have_deleted
     await acknowledge_rollback(grid, values)
     assert await grid.catalog.list_cases(grid.name) == grid.cases[1:]
     assert (await grid.submit_case(9, accept=grid.catalog.accept_study)).status == "queued"
+
+
+async def test_grid_that_lost_only_studies_serves_without_its_deleted_archive(grid):
+    with patch.multiple(case_sweep, RECENT_CASE_COUNT=1, _MAX_PREDECESSOR_COUNT=1):
+        await collect_garbage(grid.context, 0.0)
+        values = await read_values(grid)
+        for minute in range(2, 6):
+            study = await grid.submit_case(minute, accept=grid.catalog.accept_study)
+            await grid.catalog.withdraw_case((await grid.catalog.get_grid(grid.name)).id, study.case_id)
+            await collect_garbage(grid.context, 0.0)
+    await acknowledge_rollback(grid, values)
+    assert await grid.catalog.list_cases(grid.name) == grid.cases[1:]

@@ -328,3 +328,11 @@ def test_rebooted_minority_of_hosts_has_a_lower_bound_only_if_it_can_serve(has_e
     samples = {name: ClockSample(create_reading(error), None) for name, error in {"a": 0.0, "b": DAY, "c": DAY}.items()}
     state = update_clock_state(None, samples, 7, has_etcd_majority=has_etcd_majority)
     assert get_cluster_bounds(state).earliest == expected
+
+
+def test_fast_minority_that_boots_first_does_not_raise_the_lower_bound():
+    state, errors = None, {"a": DAY, "b": DAY, "c": 0.0}
+    for names in ("ab", "abc"):
+        samples = {name: ClockSample(create_reading(errors[name]), None) for name in names}
+        state = update_clock_state(state, samples, 5, has_etcd_majority=True)
+    assert get_cluster_bounds(state).earliest <= 0

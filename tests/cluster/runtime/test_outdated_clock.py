@@ -101,6 +101,33 @@ def test_latest_that_became_stale_during_a_suspension_is_stale(deployment, run_w
     assert run_with_clock_error(read_stale_reason, case.finished_at - time.time(), True)
 
 
+def test_latest_is_stale_if_the_peers_answer_one_second_after_a_suspension(deployment, run_with_clock_error):
+    async def publish_result(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.catalog.update_policy(grid.name, interval_seconds=2.0)
+        await grid.elect_leader()
+        return await grid.publish_case(await grid.submit_case(0))
+
+    async def read_stale_reason(context):
+        def delay_until_connected(function):
+            async def call_function(*arguments):
+                await asyncio.sleep(connection_time - time.monotonic())
+                return await function(*arguments)
+
+            return call_function
+
+        catalog, connection_time = GridDriver(context).catalog, time.monotonic() + 1
+        catalog.store._read_grid_item = delay_until_connected(catalog.store._read_grid_item)
+        measure_time = delay_until_connected(clock_exchange.measure_current_time)
+        with patch.object(clock_exchange, "measure_current_time", measure_time):
+            return (await catalog.get_latest(case.grid)).stale_reason
+
+    case = deployment.run(publish_result)
+    time.sleep(5)
+    assert run_with_clock_error(read_stale_reason, case.finished_at - time.time(), True)
+
+
 def test_time_is_confirmed_without_one_host_but_not_without_two(deployment, run_with_clock_error):
     deployment.get_host("c").stop()
     assert run_with_clock_error(lambda _: CLUSTER_CLOCK.confirm_time(), 0, True)

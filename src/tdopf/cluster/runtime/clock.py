@@ -131,7 +131,9 @@ def update_clock_state(
     remembered = [previous.offset] if previous and previous.is_confirmed else confirmed_offsets
     offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
     errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
-    earliest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS
+    earliest = -UNBOUNDED_SECONDS
+    if previous:  # The known bound of an unconfirmed state may come from a minority of clocks.
+        earliest = (previous.known_bounds if previous.is_confirmed else previous.bounds).earliest
     if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:
         earliest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS)
     elif not remembered and has_etcd_majority:
