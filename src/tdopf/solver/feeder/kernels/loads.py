@@ -1,4 +1,4 @@
-"""Voltage-dependent loads, whose models have a kink or a jump at ``vmin`` and ``vmax``.
+"""Voltage-dependent loads, whose models have a kink or a jump at ``vlow``, ``vmin`` and ``vmax``.
 
 The equations are never smoothed. Instead, each port has four states in ``Iterate.load_edges``. The first two
 count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
@@ -179,9 +179,12 @@ def _evaluate_near_edge(
     if share > 0:
         upper = _evaluate_power(shapes, shape, below + 1, load.conjugate_power, u)
         power, slope = power + scale_complex(share, upper[0] - power), slope + scale_complex(share, upper[1] - slope)
+    is_near_vlow = vlow < vmin and abs(u - vlow) < problem.options[0].edge_range_pu <= abs(distance)
+    if is_near_vlow:
+        below, distance, lifts_jumps = BELOW_VLOW, u - vlow, False
     # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
     blend, width = float(below + (distance > 0)), 0.0
-    if abs(distance) < problem.options[0].edge_range_pu and u > vlow:
+    if abs(distance) < problem.options[0].edge_range_pu and (u > vlow or is_near_vlow):
         fraction = previous[BLEND] - below + distance / (previous[WIDTH] or step_size)
         is_lifted = lifts_jumps and side == below and not 0 < abs(side_step) <= 1
         fading_width = problem.options[0].proximal_decay * max(previous[WIDTH], abs(distance))
