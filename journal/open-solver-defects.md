@@ -35,6 +35,7 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
+| `generate --transmission` can write an infeasible forecast | All 64 forecasts of eight small congested or small-angle PGLib cases are published, at seed 41206 |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |
 
 ## Benchmarks after 7f9fbdb

@@ -19,4 +19,23 @@ Such a restoration neither tightens the run nor counts toward its failure. A war
 
 **Cost.** A full-scale solve of over 120 iterations omits the searches. At 18:45 they were worth 8·10⁻⁴ of the total cost.
 
+**Check.** With these fixes alone, 19:45 still took 496 iterations. With those of [the rescaled run](rescaled-run-held-by-windows.md) and of
+[a load's kink](load-on-its-vlow-kink.md), the command with `--local --processes 12` publishes all 16 intervals on a shared machine.
+
+| Intervals | Iterations | Seconds | 09ab128's iterations |
+|---|---|---|---|
+| 18:45, cold | 133 | 37 | 38 |
+| 18:50 to 19:25 | 27 to 120 | 5 to 21 | 18 to 45 |
+| 19:30 | 221 | 69 | `infeasible` |
+| 19:35 to 19:55 | 137 to 220 | 38 to 46 | Not measured |
+| 20:00 | 366 | 81 | Not measured |
+
+On unseen seeds, ab2e99e or its parent loses no case against 09ab128: 60 intervals of the small as-found day (41201), 120 of the real one (41202), 36 forecasts of
+`convergence generated` (41203), 90 problems of `convergence pglib` (41204) and the ten causes of `infeasible` (41205).
+
+**Open.** At 20:00 the generator returns, and neither cost weight suits the prices. A cold run at the usual one had not converged after 127 iterations.
+
+**Failed attempts.** A warm run of 19:35 with a hundredth of the costs failed. A warm rescaled run of 19:30 was still far from balance after 31 iterations.
+Rejecting every step of a cycle that raises the error, with four times the feeders' steps, took 133 iterations at 19:45 but over 560 at 19:50.
+
 **Test.** `tests/solver/test_search_budget.py`, `tests/solver/test_scarcity_prices.py`, and `test_drifting_objective_does_not_hide_a_cycle_off_the_central_path` in `tests/solver/test_decisions.py`.

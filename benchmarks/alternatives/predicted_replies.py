@@ -55,10 +55,10 @@ class PredictingFeederSolver(FeederSolver):
     _previous_skipped_step: FloatArray | None = None
 
     def execute_command(self, command: FeederCommand, row: FloatArray) -> FloatArray:
-        parameters = AdvanceParameters(*command.parameters)
-        if command.operation == Operation.START or parameters.action >= Action.RECENTER:
+        if command.operation != Operation.ADVANCE or command.parameters[0] >= Action.RECENTER:
             self._skipped_step = None
             return super().execute_command(command, row)
+        parameters = AdvanceParameters(*command.parameters)
         if parameters.action == Action.STEP:
             self._previous_skipped_step = self._skipped_step
         self._skipped_step, row = None, row.copy()
