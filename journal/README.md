@@ -330,6 +330,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),
 [circulating-flow-understated](circulating-flow-understated.md),
 [clock-jump-of-a-peer-sets-stale](clock-jump-of-a-peer-sets-stale.md),
+[cluster-up-resets-gateway-hostname](cluster-up-resets-gateway-hostname.md),
 [collapsed-feeder-without-verdict](collapsed-feeder-without-verdict.md),
 [collected-report-is-committed](collected-report-is-committed.md),
 [collection-after-a-restoration](collection-after-a-restoration.md),
@@ -361,6 +362,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
 [failed-disk-gives-500](failed-disk-gives-500.md),
+[feeder-distorts-deficits](feeder-distorts-deficits.md),
 [feeder-hides-deficit](feeder-hides-deficit.md),
 [flipped-commit-index-blocks-recovery](flipped-commit-index-blocks-recovery.md),
 [flipped-entry-blocks-recovery](flipped-entry-blocks-recovery.md),
@@ -397,10 +399,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [late-write-after-partition](late-write-after-partition.md),
 [limit-at-a-der-bound](limit-at-a-der-bound.md),
 [linked-grid-reads-other-files](linked-grid-reads-other-files.md),
+[list-omits-lost-grid](list-omits-lost-grid.md),
 [load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
+[load-on-its-vlow-kink](load-on-its-vlow-kink.md),
 [load-stays-outside-its-band](load-stays-outside-its-band.md),
 [lost-correction-before-a-later-loss](lost-correction-before-a-later-loss.md),
 [lost-grid-cannot-be-added](lost-grid-cannot-be-added.md),
+[lost-load-beside-a-half-open-line](lost-load-beside-a-half-open-line.md),
 [lost-manifest-shares-a-blob](lost-manifest-shares-a-blob.md),
 [lost-restoration-taken-for-deletion](lost-restoration-taken-for-deletion.md),
 [lost-retention-change-expires-results](lost-retention-change-expires-results.md),
@@ -413,9 +418,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [minority-mark-is-confirmed](minority-mark-is-confirmed.md),
 [moved-member-keeps-old-log](moved-member-keeps-old-log.md),
 [moved-member-lacks-predecessor](moved-member-lacks-predecessor.md),
+[n1-pump-is-lost-load](n1-pump-is-lost-load.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
 [nonconvex-curve-breaks-ramp](nonconvex-curve-breaks-ramp.md),
 [note-with-commas-refused](note-with-commas-refused.md),
+[old-log-names-a-deleted-archive](old-log-names-a-deleted-archive.md),
 [old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
 [old-replica-is-ready-beside-a-lagging-peer](old-replica-is-ready-beside-a-lagging-peer.md),
 [old-storage-disk-revives-token](old-storage-disk-revives-token.md),
@@ -427,11 +434,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [paused-child-processes](paused-child-processes.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
 [paused-parser-stops-grid](paused-parser-stops-grid.md),
+[peak-missed-its-deadline](peak-missed-its-deadline.md),
 [piped-correction-refused](piped-correction-refused.md),
 [probe-read-as-success](probe-read-as-success.md),
+[rated-bus-tie](rated-bus-tie.md),
 [rating-scale-overloads-shared-breaker](rating-scale-overloads-shared-breaker.md),
 [raw-deflate-refused](raw-deflate-refused.md),
 [raw-padded-generator-id](raw-padded-generator-id.md),
+[readers-refuse-priority-correction](readers-refuse-priority-correction.md),
 [rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
 [refined-direction-not-finite](refined-direction-not-finite.md),
@@ -441,8 +451,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
 [repeated-addition-adds-second-group](repeated-addition-adds-second-group.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
+[rescaled-run-held-by-windows](rescaled-run-held-by-windows.md),
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
 [restoration-onto-full-disks](restoration-onto-full-disks.md),
+[restore-uses-other-configuration](restore-uses-other-configuration.md),
 [results-dearer-than-documented](results-dearer-than-documented.md),
 [resumed-gateway-hides-stale](resumed-gateway-hides-stale.md),
 [resumed-host-ignores-deadlines](resumed-host-ignores-deadlines.md),
@@ -459,8 +471,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
 [stable-wye-load-refused](stable-wye-load-refused.md),
 [status-ignores-silent-supervisor](status-ignores-silent-supervisor.md),
+[status-prints-revoked-token](status-prints-revoked-token.md),
 [steady-download-disconnected](steady-download-disconnected.md),
 [stopped-cluster-accepts-every-move](stopped-cluster-accepts-every-move.md),
+[storage-leads-without-a-change](storage-leads-without-a-change.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
@@ -474,7 +488,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [suspended-host-serves-expired-results](suspended-host-serves-expired-results.md),
 [terminal-limit-caps-curve](terminal-limit-caps-curve.md),
+[token-generation-from-a-fast-clock](token-generation-from-a-fast-clock.md),
 [torn-audit-line](torn-audit-line.md),
+[unchecked-moves-and-resume](unchecked-moves-and-resume.md),
 [unconfirmed-clock-sets-stale](unconfirmed-clock-sets-stale.md),
 [unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
 [unit-and-curve-constraints](unit-and-curve-constraints.md),
@@ -488,6 +504,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [upgrade-ignores-new-fixed-tap](upgrade-ignores-new-fixed-tap.md),
 [upgrade-refuses-right-model](upgrade-refuses-right-model.md),
 [upgraded-gateway-accepts-revoked-token](upgraded-gateway-accepts-revoked-token.md),
+[verdict-ignores-unsearched-choices](verdict-ignores-unsearched-choices.md),
 [verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
 [violations-list-met-limits](violations-list-met-limits.md),
 [voltage-level-title-refused](voltage-level-title-refused.md),
