@@ -98,6 +98,16 @@ def test_overload_that_curtailment_below_a_var_threshold_could_remove_is_no_verd
         SolvedModel(tmp_path, f"{commands} %pminnovars=60\nNew Load.b bus1=b kv=12.47 kw=2000")
 
 
+def test_overload_that_the_reactive_power_of_storage_with_a_var_threshold_could_remove_is_no_verdict(tmp_path):
+    commands = (
+        "New Line.x bus1=a bus2=b length=0.1 normamps=15\nNew Load.b bus1=b kv=12.47 kw=500 kvar=500\n"
+        "New Storage.s bus1=b kv=12.47 kwrated=800 kva=1000 kwhrated=4000 %stored=80"
+    )
+    assert SolvedModel(tmp_path, commands).solution.der_q_kvar[0] > 100
+    with pytest.raises(ConvergenceError, match=r"cannot move the Q of storage\.s"):
+        SolvedModel(tmp_path, f"{commands} %pminnovars=10")
+
+
 def test_violation_only_at_a_floating_neutral_is_no_verdict(tmp_path):
     commands = (
         "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[750 750] xhl=5\n"

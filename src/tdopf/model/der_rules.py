@@ -17,7 +17,7 @@ class DerRules:
     temperature_factor: FloatArray  # PV: the P-TCurve at its Temperature, already included in Ders.nominal_kw.
     cut_in_kw: FloatArray  # PV: the panel power below which the inverter may be off.
     has_q_while_off: BoolArray  # PV: false with VarFollowInverter.
-    q_start_kw: FloatArray  # PV: the delivered power below which Q is zero.
+    q_start_kw: FloatArray  # The delivered power below which Q is zero. Storage with such a threshold gets no Q.
     q_full_kw: FloatArray  # PV: the delivered power below which the limits of Q are proportional to it.
     idle_kw: FloatArray  # Storage: the constant loss on the DC side.
     curve_index: IndexArray  # In efficiency_curves, or NO_CURVE.

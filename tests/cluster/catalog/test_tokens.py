@@ -1,3 +1,5 @@
+import pytest
+
 from tdopf.cluster.catalog.tokens import compute_token_digest, resolve_rotations, rotate_token
 from tdopf.cluster.config.directory import Tokens, generate_tokens
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -31,6 +33,12 @@ def test_edit_of_the_file_after_a_loss_overrides_the_lost_rotations(monkeypatch)
     monkeypatch.setattr(CLUSTER_CLOCK, "get_time", lambda: 1001.0)
     edited = resolve_rotations(Tokens("read", "submit", "edited"), {"admin": initial})["admin"]
     assert edited.generation > lost.generation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a token that the operator chose has no checksum")
+def test_flipped_bit_in_a_chosen_file_token_is_no_edit():
+    rotations = resolve_rotations(Tokens("reader-0", "submitter", "administrator"), {})
+    assert resolve_rotations(Tokens("reader-1", "submitter", "administrator"), rotations) == rotations
 
 
 def test_flipped_bit_in_a_generated_file_token_is_no_edit():

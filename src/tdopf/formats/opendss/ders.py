@@ -124,6 +124,7 @@ def _read_storage(batch: Batch) -> _Fields:
         "charge_efficiency": read("%effcharge") / 100,
         "discharge_efficiency": read("%effdischarge") / 100,
         "rated_kw": rated_kw,
+        "q_start_kw": np.where(has_q, 0.0, rated_kw * np.maximum(read("%pminnovars"), read("%pminkvarmax")) / 100),
         "idle_kw": rated_kw * read("%idlingkw") / 100,
     }
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.model.arrays import IndexArray
-from tdopf.model.circuit import Circuit
+from tdopf.model.circuit import Circuit, DerKind
 from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.subproblem import Subproblem
 
@@ -14,12 +14,16 @@ def list_ders_at_thresholds(
     """Describe each DER at the lowest P at which it has Q. Without Q, it could be curtailed further.
 
     A DER whose P is fixed is always at that bound, so it is omitted if only voltage minimums are violated.
+    Storage with such a threshold gets no Q at all, although it has some at a higher P.
     """
     lowest_kw, range_kw = conditions.der_p_min_kw, conditions.der_p_max_kw - conditions.der_p_min_kw
     distance_kw = 1e3 * subproblem.control[: subproblem.first_ratio : 2] - lowest_kw
     is_near = distance_kw < subproblem.options.significant_error_fraction * range_kw
     is_limited = (lowest_kw > 0) & np.where(range_kw > 0, is_near, not is_undervoltage)
-    return [f"{name.decode()} (below its %PminNoVars or %PminkvarMax)" for name in circuit.ders.name[is_limited]]
+    ders, properties = circuit.ders, "%PminNoVars or %PminkvarMax"
+    lacks_q = (ders.kind == DerKind.STORAGE) & (ders.rules.q_start_kw > 0) & (range_kw > 0)
+    descriptions = [f"{name.decode()} (below its {properties})" for name in ders.name[is_limited]]
+    return descriptions + [f"the Q of {name.decode()} (with {properties})" for name in ders.name[lacks_q]]
 
 
 def list_displaced_neutrals(circuit: Circuit, violated_ports: IndexArray) -> list[str]:
