@@ -13,3 +13,6 @@ which has no effect only in a bus-branch model.
 bytes with either class, and with fuses or jumpers.
 
 **Test.** `tests/formats/powsybl/test_cgmes_switch_classes.py`.
+
+**A closed `Cut`** within one topological node kept that exemption, as a review found, so equipment at its connectivity nodes lost its
+connection without an error. Such a cut is now refused by name. Reading it would need its line split at the cut.

@@ -17,3 +17,7 @@ and `maxValveCurrent` gives no MVA without the converter's design. The import no
 A load behind a transformer's open breaker refuses the grid by name, as the documented island with load but no generator.
 
 **Test.** `tests/formats/powsybl/test_cgmes_zero_limits.py`.
+
+**A unit with several machines** was held at 0 MW by such a limit, as an independent test of the models found, because the limit became
+one on their sum. It now applies to each machine, which is refused in service and otherwise cannot return.
+The test is `tests/formats/powsybl/test_cgmes_zero_unit_limit.py`.

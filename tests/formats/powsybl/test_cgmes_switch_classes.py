@@ -56,3 +56,23 @@ def test_only_an_open_cut_in_a_connected_line_is_refused():
     for terminal in ("L2_T1", "L2_T2"):
         model.update(terminal, {"ACDCTerminal.connected": False})
     assert model.convert().network.branches.in_service.tolist() == [True, False]
+
+
+@pytest.mark.parametrize("other_node", ["B", "B2"])
+def test_closed_cut_is_refused_if_it_connects_equipment(other_node):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_line("L2", "A", "B")
+    properties = {"ACLineSegment": "#L2", "Switch.normalOpen": False}
+    model.add_equipment("Cut", "CUT", ["B1", other_node], properties, {"Switch.open": False})
+    for level in "AB":
+        properties = {"ConnectivityNodeContainer": f"#LEVEL_{level}", "BaseVoltage": "#KV"}
+        model.define("TopologicalNode", f"TN_{level}", properties, "TP")
+    for node in ("A", "B", "B1", other_node):
+        model.update(node, {"TopologicalNode": f"#TN_{node[0]}"}, "TP")
+    for terminal in ("CUT_T1", "CUT_T2"):
+        model.update(terminal, {"TopologicalNode": "#TN_B"}, "TP")
+    if other_node != "B":
+        assert model.convert().network.branches.in_service.all()
+    model.add_line("L3", "A", "B1")
+    with pytest.raises(InputError, match=r"Cut 'CUT'.*is connected"):
+        model.convert()

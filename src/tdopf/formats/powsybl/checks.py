@@ -51,7 +51,9 @@ _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
 def check_archive(archive: Archive) -> None:
     """Raise ``InputError`` for a missing profile, a load that depends on its voltage, or a line that is cut."""
     problems = list(_list_missing_profiles(archive))
-    if problems := problems or [*_list_voltage_dependent_loads(archive), *_list_open_cuts(archive)]:
+    if not problems:
+        problems = [*_list_voltage_dependent_loads(archive), *_list_open_cuts(archive), *_list_cut_connections(archive)]
+    if problems:
         raise InputError(*problems)
 
 
@@ -114,6 +116,26 @@ def _list_open_cuts(archive: Archive) -> Iterator[str]:
         state = cut.properties.get("Switch.open") or cut.properties.get("Switch.normalOpen")
         if state == "true" and any(map(archive.is_connected, archive.terminals.get(line_id, ()))):
             yield f"{cut.format_label()}: an open cut is not supported; disconnect its line {line_id!r} instead"
+
+
+def _list_cut_connections(archive: Archive) -> Iterator[str]:
+    """pypowsybl omits a cut, which disconnects the equipment at its connectivity nodes."""
+    equipment = list(_list_connected_equipment(archive))
+    cuts = {
+        node_id: item
+        for item, terminals in equipment
+        for terminal in terminals
+        if item.class_name == "Cut" and (node_id := terminal.properties.get("Terminal.ConnectivityNode"))
+    }
+    for item, terminals in equipment:
+        if item.class_name in ("Cut", *_CLASSES_WITHOUT_EFFECT) or item.properties.get("Switch.open") == "true":
+            continue
+        for terminal in filter(archive.is_connected, terminals):
+            if cut := cuts.get(terminal.properties.get("Terminal.ConnectivityNode", "")):
+                yield (
+                    f"{cut.format_label()}: {item.format_label()} is connected to it, which is not supported; "
+                    "split its line and replace the cut with a Switch"
+                )
 
 
 def _is_zero(text: str) -> bool:

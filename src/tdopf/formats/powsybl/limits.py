@@ -162,7 +162,7 @@ class FlowLimits:
             each for _, each in machines if isinstance(each, Generator) and (each.in_service or each.can_close)
         ]
         terminals = [item for item, machine in machines if machine in generators]
-        if len(terminals) < 2:
+        if len(terminals) < 2 or not limit.value:
             self._apply_limit(limit, terminals)
             return
         limit_mva = min(self._convert_to_mva(limit, terminal) for terminal in terminals)
