@@ -50,6 +50,10 @@ def add_generator_costs(
     generators = freeze_reactive_ranges(network, np.ones(len(network.buses.number))).generators
     lower = np.where(generators.in_service, [generators.p_min_mw, generators.q_min_mvar], 0.0).T.copy()
     upper = np.where(generators.in_service, [generators.p_max_mw, generators.q_max_mvar], 0.0).T.copy()
+    if (exponent := network.generators.q_voltage_exponent) is not None:
+        # A compensator's Q varies with the voltage, so a narrow range that excludes 0 would hold its bus at 1 pu.
+        rows = exponent > 0
+        lower[rows, 1], upper[rows, 1] = lower[rows, 1].clip(max=0), upper[rows, 1].clip(min=0)
     size = np.clip(upper - lower, *_GENERATOR_SIZE_RANGE_MW)
     weight = scale * GENERATOR_MARGINAL_COSTS / (2 * size) * generators.in_service[:, None]
     if generators.q_per_p is not None:

@@ -28,6 +28,10 @@ def apply_shared_limits(network: TransmissionNetwork) -> TransmissionNetwork:
     is_active = np.append(generators.in_service, network.branches.in_service)[shared.returning_index]
     np.minimum.at(limits, shared.limited_index[is_active], shared.limits[is_active])
     limit_mw, limit_mva, _ = limits[bus_count:].T.copy()
+    if generators.q_voltage_exponent is not None:
+        limit_mvar = np.where(generators.q_voltage_exponent > 0, limit_mva, np.inf)
+        q_min_mvar, q_max_mvar = np.clip([generators.q_min_mvar, generators.q_max_mvar], -limit_mvar, limit_mvar)
+        generators = replace(generators, q_min_mvar=q_min_mvar, q_max_mvar=q_max_mvar)
     return replace(
         network,
         buses=replace(buses, load_limits=limits[:bus_count]),

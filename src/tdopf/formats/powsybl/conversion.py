@@ -62,7 +62,7 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     fixed_mva = injections.add_fixed_injections(network, buses, archive)
     generators = sorted(list_generators(network, buses, archive), key=get_id)
     checks.check_steady_state(archive, {generator.id for generator in generators if not generator.is_scheduled})
-    generators += sorted(injections.list_compensators(network, buses), key=get_id)
+    generators += sorted(injections.list_compensators(network, buses, archive), key=get_id)
     generators.sort(key=lambda generator: generator.id in archive.battery_ids)
     generators += sorted(injections.list_scheduled_sources(network, buses, archive), key=get_id)
     energise_self_supplied_buses(generators, network)

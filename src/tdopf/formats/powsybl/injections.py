@@ -52,13 +52,18 @@ def add_fixed_injections(network: Any, buses: BusTable, archive: Archive) -> dic
     return power_mva
 
 
-def list_compensators(network: Any, buses: BusTable) -> Iterator[Generator]:
+def list_compensators(network: Any, buses: BusTable, archive: Archive) -> Iterator[Generator]:
     """Yield each static var compensator as a generator, with the range that it has at its bus's lowest voltage.
 
     The permanent limits must allow that range. ``widen_compensator_ranges`` then replaces it by what they allow.
     """
     for item in network.get_static_var_compensators(all_attributes=True).itertuples():
         bus, (b_min, b_max) = buses.get_bus(item), convert_limits(item.b_min, item.b_max)
+        # PowSyBl exports a susceptance of 0 as a rating of 0 ohm, but imports that rating as unlimited.
+        b_min, b_max = (
+            0.0 if archive.get_object(item.Index).parse_number(f"StaticVarCompensator.{name}") == 0 else susceptance
+            for name, susceptance in (("inductiveRating", b_min), ("capacitiveRating", b_max))
+        )
         squared_kv = (bus.voltage_limits_pu[0] * bus.base_kv) ** 2
         q_limits = (b_min * squared_kv, b_max * squared_kv)
         generator = Generator(item.Index, item.name, bus, buses.is_connected(item), (0.0, 0.0), q_limits)
@@ -73,10 +78,10 @@ def widen_compensator_ranges(elements: Elements) -> None:
         if generator.q_voltage_exponent and generator.q_limits_mvar[0] <= generator.q_limits_mvar[1]:
             shared = elements.shared_limits.get(generator.id)
             limited = shared.limited if shared and isinstance(shared.limited, Generator) else generator
-            limit_mva = min(generator.terminal_limit_mva, limited.terminal_limit_mva)
-            generator.q_limits_mvar = (-limit_mva, limit_mva)
-            if limit_mva < np.inf:
-                generator.terminal_limit_mw = 0.0
+            generator.q_limits_mvar = (-generator.terminal_limit_mva, generator.terminal_limit_mva)
+            for item in (generator, limited):
+                if item.terminal_limit_mva < np.inf:
+                    item.terminal_limit_mw = 0.0
 
 
 def list_dc_lines(network: Any, buses: BusTable, archive: Archive) -> Iterator[DcLine]:
