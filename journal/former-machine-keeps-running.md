@@ -14,21 +14,29 @@ if another answers. A clock state carries the sender's monotonic time, and a nod
 A second independent test changed a DNS name, which the probe's established connection did not follow. Each probe now opens its own.
 
 A third test noted that a machine passes any probe of its own if it still has the host's IP address, or its `/etc/hosts` maps the name to it.
-The cause of all three gaps was that the machine judged itself. Its member now needs [a lease](../docs/etcd-safety.md#two-machines-of-one-host) from the other
-hosts, which connect back to the host's address. They also remember the last holder. That delays a successor until the former machine's lease has ended, and
-tells a machine that regains the address that its log is old.
+The cause of all three gaps was that the machine judged itself. It now also [asks the other hosts](../docs/etcd-safety.md#two-machines-of-one-host)
+which supervisor they reach at the host's address, and stops if one reaches another.
+
+**Failed attempt: a lease.** A member ran only for 10 s after a majority of the hosts had reached its supervisor, so that a former machine that was cut off
+stopped before its successor started. An independent test found three total outages, each more likely than the bug, and the lease was removed:
+
+- The first of two name servers failed. Each probe timed out in its lookup, and all members stopped.
+- One host of five could not open connections. It answered a recovery's survey but had no lease, which failed every recovery.
+- [Two supervisors' ports were changed](second-port-change-refuses-forecasts.md) before either restarted.
+
+The lease was not exclusive either. Each machine counted itself, so the majorities {former, a} and {successor, b} shared no supervisor, and a publication was lost.
 
 **Rejected,** by reasoning.
 
-- Asking the other hosts only at a start, or stopping only on a contradiction: a machine that was cut off votes as soon as it reconnects.
+- A lease by machine identity alone, for which a successor registers with a majority of the other hosts. The registrations would have to survive restarts and restored
+  disks. A rebooted host of three would need both others, and etcd would still stop whenever the supervisors cannot connect to each other.
 - A new etcd identity for each new machine. It would also exclude a frozen machine. But a clone of a disk image cannot be told from a reboot, so every reboot
   would give up an intact vote. The former machine would still need consent, or it would take the new identity at its next start.
 - etcd's check of a peer's source address against its certificate: it fails behind NAT.
 
-**Limit.** [Two cases](../docs/etcd-safety.md#not-covered) remain: a paused former machine, and a restart of the granting supervisors within 10 s. Neither was reproduced.
+**Open.** A former machine [votes until a probe reaches its successor](../docs/etcd-safety.md#not-covered). Two strict `xfail` tests assert that it stops.
 
-**Cost.** Each replica host opens one TLS connection a second for each replica host. A member without a majority of supervisors stops after 10 s, and
-restarts when they return; reads without a quorum then use a copy of its directory. With three replicas, a paused supervisor beside a dead host now stops etcd; it
-already stopped submissions. A host that reboots or is replaced runs its member no sooner than 11 s after it last did.
+**Cost.** Each member's host opens one TLS connection a second for each replica host. While a host does not answer, a supervisor enables its etcd member up to 3 s later.
 
-**Tests.** `tests/cluster/supervisor/test_host_lease.py`, `test_identity_probe.py`, and the last in `test_address_changes.py` and in `tests/cluster/runtime/test_clock_faults.py`.
+**Tests.** `tests/cluster/supervisor/test_former_machine.py`, `test_name_server_failure.py`, `test_recovery_with_one_way_cut.py`,
+`test_identity_probe.py`, `test_address_changes.py`, and the last in `tests/cluster/runtime/test_clock_faults.py`.

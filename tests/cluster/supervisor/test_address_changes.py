@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.cluster.supervisor.operations import apply_edited_config
 from tdopf.model.errors import InputError
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
@@ -70,3 +71,18 @@ def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path, re
         member_log_path.unlink()
         wait_until(lambda: refusal in former.read_log("supervisor") or member_log_path.exists())
         assert refusal in former.read_log("supervisor")
+
+
+def test_second_port_change_is_refused_until_the_first_host_has_restarted(tmp_path):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=(Role.ETCD,)) as cluster:
+        path = cluster.directory.config_path
+        path.write_text(path.read_text().replace("port = 7400", "port = 7399", 1))
+        cluster.run(apply_edited_config)
+        path.write_text(path.read_text().replace("port = 7400", "port = 7399", 1))
+        with pytest.raises(ClusterError, match=r"address of host b was not changed.* on a,"):
+            cluster.run(apply_edited_config)
+        cluster.get_host("a").kill_all()
+        cluster.start_host("a")
+        cluster.wait_until_ready()
+        cluster.run(apply_edited_config)
+        assert cluster.config.get_host("b").port == 7399

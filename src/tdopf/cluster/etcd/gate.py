@@ -6,17 +6,13 @@ A stopped member therefore starts in one of three ways:
 1. If this supervisor has evidence that the directory is current, on that directory.
 2. If the other members have a quorum, after they have committed an entry without it (see ``rejoin``).
 3. As a recovery tells it to, after comparing the logs of enough members (see ``recovery``).
-
-In each case it runs only while this machine holds the ``HostLease``.
 """
 
 import asyncio
 import logging
 import time
-from functools import partial
 from math import inf
 
-from tdopf.cluster.etcd.host_lease import EXCLUSION_SECONDS, LEASE_PROBLEM, HostLease
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
@@ -38,11 +34,10 @@ _RECOVERY_LEASE_SECONDS = 3.0
 
 
 class EtcdGate:
-    def __init__(self, context: ClusterContext, member: EtcdMember, state: ProcessState, host_lease: HostLease) -> None:
+    def __init__(self, context: ClusterContext, member: EtcdMember, state: ProcessState) -> None:
         self._context = context
         self._member = member
         self._state = state
-        self._host_lease = host_lease
         # Holds at most one task, which owns the etcd process. _lock serialises its replacement.
         self._activity = BackgroundTasks()
         self._lock = asyncio.Lock()
@@ -78,9 +73,8 @@ class EtcdGate:
         is_serving = is_running and await member.is_serving(member.config.address)
         is_starting = member.is_starting or (is_running and self._state.pid is None)
         activity = MemberActivity(is_running, is_serving, is_starting)
-        is_waiting = self._is_waiting and self._host_lease.is_held
         return MemberProbe(
-            activity, member.describe_disk(), is_waiting, get_peer_urls(self._context.config), member.is_joining
+            activity, member.describe_disk(), self._is_waiting, get_peer_urls(self._context.config), member.is_joining
         )
 
     async def read_entry_digests(self, request: EntryRequest) -> list[EntryDigest]:
@@ -97,10 +91,6 @@ class EtcdGate:
         return [member["peerURLs"][0] for member in members if not member.get("isLearner")]
 
     async def stop_member(self, request: GateRequest) -> MemberDisk:
-        try:  # Without the lease, another machine may still run this member.
-            await asyncio.wait_for(self._host_lease.wait_until_held(), 2 * EXCLUSION_SECONDS)
-        except TimeoutError:
-            raise RefusedError(f"{request.member_name}: {LEASE_PROBLEM}") from None
         async with self._lock:
             await self._activity.cancel_all()
             # The recovery may leave this member out, and then relies on its staying stopped.
@@ -130,7 +120,7 @@ class EtcdGate:
         while not self._is_closed:
             try:
                 self._is_permitted = permitted_mode is not None
-                exit_status = await self._run_member(permitted_mode or await self._choose_start_mode())
+                exit_status = await (self._run_voter(permitted_mode) if permitted_mode else self._run_unprompted())
                 self._has_failed, self._has_run = exit_status >= 0, True
                 self._state.record_exit(exit_status)
             except EtcdError as error:
@@ -142,20 +132,8 @@ class EtcdGate:
                 permitted_mode, self._is_permitted = None, False
             await backoff.wait()
 
-    async def _run_member(self, mode: StartMode | None) -> int:
-        return await self._host_lease.run_while_held(partial(self._run_voter, mode) if mode else self._rejoin_cluster)
-
-    async def _wait_for_host_lease(self) -> None:
-        if not self._host_lease.is_held:
-            self._has_run = False
-            self._state.record_problem(f"cannot join etcd: {LEASE_PROBLEM}")
-            await self._host_lease.wait_until_held()
-
-    async def _choose_start_mode(self) -> StartMode | None:
-        """Return once the member may start without a recovery. None means that it must rejoin."""
+    async def _run_unprompted(self) -> int:
         member = self._member
-        if member.evidence.exists:
-            await self._wait_for_host_lease()
         if await member.has_current_disk():
             needs_rejoin = (
                 self._has_failed
@@ -165,11 +143,10 @@ class EtcdGate:
                 or await is_far_behind(member)
             )
             if not (needs_rejoin and await member.is_any_peer_serving()):
-                return StartMode.RESUME
+                return await self._run_voter(StartMode.RESUME)
         else:
             await self._wait_for_quorum()
-            await self._wait_for_host_lease()
-        return None
+        return await self._rejoin_cluster()
 
     async def _wait_for_quorum(self) -> None:
         """Return when the other members serve. A recovery cancels the calling task."""

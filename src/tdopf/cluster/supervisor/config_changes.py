@@ -19,7 +19,7 @@ from tdopf.cluster.supervisor.config_exchange import (
 )
 from tdopf.cluster.supervisor.config_vote import choose_successor, read_vote
 from tdopf.cluster.supervisor.messages import ClusterError
-from tdopf.cluster.supervisor.replica_moves import check_service_moves, wait_until_movable
+from tdopf.cluster.supervisor.replica_moves import check_address_change, check_service_moves, wait_until_movable
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -79,6 +79,7 @@ async def _commit_successor(
             await wait_until_movable(context, current, candidate, needs_target=not is_accepted)
             if not is_accepted:
                 await check_service_moves(context, current, candidate)
+                await check_address_change(context, current, candidate)
 
     chosen = await choose_successor(context, current, proposal, check_proposal, accepts_minority=accepts_data_loss)
     if (chosen := chosen or await fetch_newest_config(context)) is None:

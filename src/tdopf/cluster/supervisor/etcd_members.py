@@ -14,7 +14,6 @@ from tdopf.cluster.etcd.directories import archive_directory, delete_replaced_di
 from tdopf.cluster.etcd.evidence import DiskEvidence
 from tdopf.cluster.etcd.forwarded_reads import FORWARD_READ
 from tdopf.cluster.etcd.gate import EtcdGate
-from tdopf.cluster.etcd.host_lease import HostLease
 from tdopf.cluster.etcd.isolated import delete_scratch_copies
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.process import get_data_directory
@@ -57,7 +56,7 @@ class EtcdMembers:
             FORWARD_READ: lambda read: self._context.etcd.answer_forwarded_read(read),
         }
 
-    async def run_member(self, config: NodeConfig, state: ProcessState, host_lease: HostLease) -> None:
+    async def run_member(self, config: NodeConfig, state: ProcessState) -> None:
         """Keep the member running until cancelled."""
         directory = self._context.directory
         evidence = self._evidence.setdefault(config, DiskEvidence(get_data_directory(directory, config.name)))
@@ -66,7 +65,7 @@ class EtcdMembers:
             aclosing(ReplicaReader(directory, member)) as reader,
         ):
             await member.find_binary()  # Without one, the member must count as absent in a recovery.
-            gate = EtcdGate(self._context, member, state, host_lease)
+            gate = EtcdGate(self._context, member, state)
             self._enabled[config.name] = _EnabledMember(gate, reader)
             cleanup = asyncio.create_task(self._free_space_periodically(member))
             try:
@@ -79,10 +78,6 @@ class EtcdMembers:
         """Raise unless this host has free ports for the member, and an executable that its peers accept."""
         async with self._open_unassigned_member(config) as member:
             await member.find_binary_for_join()
-
-    def clear_evidence(self) -> None:
-        for evidence in self._evidence.values():
-            evidence.clear()
 
     def drop_evidence_except(self, assigned: Collection[NodeConfig]) -> None:
         for config in self._evidence.keys() - assigned:

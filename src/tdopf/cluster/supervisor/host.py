@@ -63,7 +63,7 @@ class Supervisor:
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
         self._etcd_members = EtcdMembers(context, self._host_name)
-        self._identity = HostIdentity(context, self._host_name, self._etcd_members.clear_evidence)
+        self._identity = HostIdentity(context, self._host_name)
         self._stopped_names: frozenset[str] = frozenset()
         self._reconciled: tuple[ClusterConfig, dict[str, str]] | None = None
         self._reconcile_lock = asyncio.Lock()
@@ -96,7 +96,8 @@ class Supervisor:
                 tasks.create_task(
                     _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
                 )
-                tasks.create_task(self._identity.check_address_periodically())
+                for check_address in (self._identity.check_address, self._identity.check_address_from_peers):
+                    tasks.create_task(_run_periodically(check_address, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._remove_obsolete_token_record, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
         finally:
@@ -198,11 +199,10 @@ class Supervisor:
             stop_reasons |= {
                 name: text for name, text in self._get_token_problems().items() if name not in running_names
             }
-            stop_reasons |= {
-                node.name: self._describe_identity_problem(node)
-                for node in config.get_host_nodes(self._host_name)
-                if self._identity.is_replaced or (self._identity.is_unreachable and node.role in REPLICA_ROLES)
-            }
+            if is_replaced := self._identity.is_replaced:
+                stop_reasons = {
+                    node.name: self._describe_identity_problem(node) for node in config.get_host_nodes(self._host_name)
+                }
             if self._reconciled == (config, stop_reasons):
                 return
             # Any change to a node other than ``draining`` or ``failure_domain`` restarts it.
@@ -214,7 +214,8 @@ class Supervisor:
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
             self._remove_marks_of_moved_nodes(config)
             self._states = {node.name: self._get_state(node.name) for node in assigned}
-            self._etcd_members.drop_evidence_except(assigned)
+            # A successor may acknowledge writes that this machine's log lacks.
+            self._etcd_members.drop_evidence_except([] if is_replaced else assigned)
             for name in stop_reasons.keys() & self._states.keys():
                 self._states[name].record_problem(stop_reasons[name])
             for node in enabled:
@@ -237,7 +238,7 @@ class Supervisor:
                 if node.role in REPLICA_ROLES:
                     await self._check_host_identity(node)
                 if node.role is Role.ETCD:
-                    await self._etcd_members.run_member(node, state, self._identity.lease)
+                    await self._etcd_members.run_member(node, state)
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))
             except Exception as error:
@@ -246,8 +247,10 @@ class Supervisor:
 
     async def _check_host_identity(self, node: NodeConfig) -> None:
         """Raise on a host's former machine, whose replica would vote beside its successor's, or evict it."""
+        if node.role is Role.ETCD:  # A storage node's start must not wait for a host that does not answer.
+            await self._identity.check_address_from_peers()
         for _ in range(_IDENTITY_ATTEMPT_COUNT):
-            if await self._identity.check_address():
+            if await self._identity.check_address() and not self._identity.is_replaced:
                 return
             await asyncio.sleep(_IDENTITY_RETRY_SECONDS)
         raise messages.ClusterError(self._describe_identity_problem(node))
@@ -255,8 +258,7 @@ class Supervisor:
     def _describe_identity_problem(self, node: NodeConfig) -> str:
         problem = (
             f"this supervisor does not answer at {self._context.config.get_host(self._host_name).address} for every "
-            "host: restart it if the host's address has changed; otherwise another machine has replaced this one, or "
-            "a firewall blocks the port"
+            "host: restart it if the host's address has changed; otherwise another machine has replaced this one"
         )
         if is_certificate_issued_for(self._directory, node.hostname):
             return problem

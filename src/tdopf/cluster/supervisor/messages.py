@@ -1,6 +1,5 @@
 """The RPC methods of a supervisor, and the events of its fork server."""
 
-from math import inf
 from types import NoneType
 
 import msgspec
@@ -35,22 +34,16 @@ class Vote(msgspec.Struct, frozen=True):
 
 class InstanceId(msgspec.Struct, frozen=True):
     host_name: str
-    machine_id: str  # Of one boot and one cluster directory, whose lock admits one supervisor at a time.
     process_id: str  # Random.
 
 
-class LeaseRequest(msgspec.Struct, frozen=True):
+class HostProbeRequest(msgspec.Struct, frozen=True):
     """``hostname`` and ``port`` are the address of the requester's host at the configuration's ``revision``."""
 
-    instance: InstanceId
+    host_name: str
     revision: int
     hostname: str
     port: int
-
-
-class LeaseReply(msgspec.Struct, frozen=True):
-    instance: InstanceId | None  # The host's supervisor that answered at its address. The requester's own is a grant.
-    other_grant_age_seconds: float = inf  # Of the last grant to another machine of the host.
 
 
 class ForkEvent(msgspec.Struct, frozen=True):
@@ -66,7 +59,8 @@ GET_PROCESSES = Method("supervisor.get_processes", NoneType, list[ProcessState])
 STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
 GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, InstanceId)
-RENEW_HOST_LEASE = Method("supervisor.renew_host_lease", LeaseRequest, LeaseReply)
+# Returns the supervisor that the callee reaches at the address of the requester's host, if any.
+PROBE_HOST = Method("supervisor.probe_host", HostProbeRequest, list[InstanceId])
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.

@@ -61,6 +61,23 @@ async def check_service_moves(context: ClusterContext, current: ClusterConfig, u
                 )
 
 
+async def check_address_change(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:
+    """Refuse a new supervisor address if only a minority of the members' supervisors would answer until its restart."""
+    hosts = [current.get_host(node.host) for node in current.get_nodes(Role.ETCD)]
+    addresses = {host.name: host.address for host in (*current.hosts, *updated.hosts)}
+    changed, majority = [host for host in hosts if addresses[host.name] != host.address], compute_majority(len(hosts))
+    if not changed or len(hosts) - len(changed) < majority:
+        return
+    probed = list({address for host in hosts for address in (host.address, addresses[host.name])})
+    replies = await context.rpc.gather_replies(probed, GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS)
+    unreachable_names = [host.name for host in hosts if host.address not in replies]
+    if sum(addresses[host.name] in replies for host in hosts) < majority <= len(hosts) - len(unreachable_names):
+        raise ClusterError(
+            f"the address of host {changed[0].name} was not changed, because no majority of the etcd members' "
+            f"supervisors would answer: restart `tdopf node` on {', '.join(unreachable_names)}, and repeat the command"
+        )
+
+
 def _has_log(disk: MemberDisk) -> bool:
     return disk.has_entries and not disk.has_failed
 

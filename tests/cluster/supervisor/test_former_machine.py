@@ -2,13 +2,17 @@
 
 import os
 import shutil
+import time
+from contextlib import suppress
 
+import psutil
 import pytest
 
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
 from testbed.network import create_network
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value
+from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
 
@@ -38,26 +42,39 @@ def cluster(tmp_path):
             yield deployment
 
 
+def has_member_process(cluster, machine_name):
+    with suppress(psutil.NoSuchProcess):
+        return any(process.name().startswith("etcd") for process in cluster.get_host(machine_name).list_processes())
+    return has_member_process(cluster, machine_name)
+
+
 def start_successor(cluster):
-    former_pid = cluster.get_pid("etcd-2")
     route_address(cluster.network, "d")
     cluster.start_host("d")
-    assert cluster.get_pid("etcd-2") != former_pid
-    assert former_pid not in [process.pid for process in cluster.get_host("c").list_processes()]
+    wait_until(lambda: has_member_process(cluster, "d"))
     cluster.wait_until_ready()
 
 
+@mark_known_failure("a former machine stops only after a probe has reached its successor")
 def test_member_of_a_partitioned_former_machine_stops_before_its_successor_starts(cluster):
+    with cluster.network.cut_links([("c", "a"), ("c", "b")]):
+        start_successor(cluster)
+        assert not has_member_process(cluster, "c")
+
+
+def test_member_of_a_partitioned_former_machine_stops_when_it_reconnects(cluster):
     with cluster.network.cut_links([("c", "a"), ("c", "b")]):
         start_successor(cluster)
     route_address(cluster.network, "d")
     wait_until(lambda: "does not answer at" in cluster.get_host("c").read_log("supervisor"))
+    assert not has_member_process(cluster, "c")
     cluster.get_host("a").kill_all()
     put_value(cluster, b"saved")
 
 
 def test_former_machine_that_regains_the_address_does_not_resume_its_old_log(cluster):
     start_successor(cluster)
+    wait_until(lambda: not has_member_process(cluster, "c"))
     cluster.stop_node("etcd-1")
     put_value(cluster, b"saved")
     for name in "ad":
@@ -71,11 +88,18 @@ def test_former_machine_that_regains_the_address_does_not_resume_its_old_log(clu
     assert get_value(cluster) == b"saved"
 
 
-def test_members_resume_without_an_operator_after_every_lease_has_ended(cluster):
-    put_value(cluster, b"saved")
-    cluster.get_host("c").kill_all()
-    with cluster.network.cut_links([("a", "b")]):
-        for name in ("etcd-0", "etcd-1"):
-            wait_until(lambda name=name: "no majority" in cluster.get_process_state(name).problem)
-    cluster.wait_until_ready("etcd-0", "etcd-1")
-    assert get_value(cluster) == b"saved"
+@mark_known_failure("the only host that the former machine reaches still routes the address to it")
+def test_one_of_two_machines_that_different_hosts_reach_stops_its_nodes(cluster):
+    network, address = cluster.network, cluster.network.addresses["c"]
+    for name in "ab":
+        network.run_ip("c", f"route add blackhole {network.addresses[name]}")
+    route_address(network, "d")
+    # Host a keeps its route to the former machine, and therefore never reaches the successor.
+    network.run_ip("a", f"neighbour replace {address} dev eth0 lladdr {MAC_ADDRESSES['c']} nud permanent")
+    cluster.start_host("d")
+    cluster.wait_until_ready("etcd-2")
+    network.run_ip("d", f"route add blackhole {network.addresses['a']}")
+    with network.cut_links([("a", "b")]):
+        network.run_ip("c", f"route delete blackhole {network.addresses['a']}")
+        time.sleep(20)
+        assert any("does not answer at" in cluster.get_host(name).read_log("supervisor") for name in "cd")
