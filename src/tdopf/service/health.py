@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator, Sequence
+from http import HTTPStatus
 
 from async_lru import alru_cache
 
@@ -28,6 +29,7 @@ from tdopf.service.views import convert_record
 _MIN_DAYS_UNTIL_FULL = 14
 _MAX_REASON_LENGTH = 200
 _SUPERVISOR_TIMEOUT_SECONDS = 2.0  # As for a node.
+_GATEWAY_TIMEOUT_SECONDS, _READINESS_WAIT_SECONDS = 2.0, 1.5
 
 
 class HealthProbe:
@@ -58,8 +60,11 @@ class HealthProbe:
 
     async def _read_health(self) -> ClusterHealth:
         configs = self._context.config.nodes
-        statuses, (grids, grid_problems, warnings), supervisor_problems = await asyncio.gather(
-            self._context.get_node_statuses(configs), self._read_grids(), self._probe_supervisors()
+        statuses, (grids, grid_problems, warnings), supervisor_problems, gateway_problems = await asyncio.gather(
+            self._context.get_node_statuses(configs),
+            self._read_grids(),
+            self._probe_supervisors(),
+            self._probe_gateways(),
         )
         nodes = tuple(
             NodeHealth(
@@ -75,6 +80,7 @@ class HealthProbe:
         problems = (
             *_find_node_problems(nodes),
             *supervisor_problems,
+            *gateway_problems,
             *_find_unwritable_groups(self._context.config, nodes),
             *CLUSTER_CLOCK.find_problems(),
             *grid_problems,
@@ -91,6 +97,20 @@ class HealthProbe:
             [host.address for host in hosts], READ_CLOCKS, None, timeout=_SUPERVISOR_TIMEOUT_SECONDS
         )
         return [f"the supervisor of host {host.name} does not answer" for host in hosts if host.address not in replies]
+
+    async def _probe_gateways(self) -> list[str]:
+        """Return a problem for each that fails ``/readyz`` while another passes. Other checks report a shared fault."""
+        gateways = self._context.config.get_nodes(Role.GATEWAY)
+        if len(gateways) < 2:
+            return []
+        path = f"/readyz?wait={_READINESS_WAIT_SECONDS}"
+        probes = [self._context.probe_gateway(node, path, _GATEWAY_TIMEOUT_SECONDS) for node in gateways]
+        status_codes = await asyncio.gather(*probes)
+        return [
+            f"{node.name} is not ready, although another gateway is: its /readyz gives the reason"
+            for node, status_code in zip(gateways, status_codes, strict=True)
+            if status_code == HTTPStatus.SERVICE_UNAVAILABLE and HTTPStatus.OK in status_codes
+        ]
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
         """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""

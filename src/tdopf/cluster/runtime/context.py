@@ -64,6 +64,19 @@ class ClusterContext:
         statuses = await map_concurrently(partial(self._probe_node, timeout=timeout), nodes, _CONCURRENT_PROBES)
         return {node.name: status for node, status in zip(nodes, statuses, strict=True)}
 
+    async def probe_gateway(self, node: NodeConfig, path: str, timeout: float) -> int | None:
+        """Return the HTTP status code of a GET of ``path``, or None without a response."""
+        url = self.config.get_gateway_url(node) + path
+        try:  # The request carries no secret, so the certificate's issuer is irrelevant.
+            async with (
+                asyncio.timeout(timeout),
+                aiohttp.ClientSession() as session,
+                session.get(url, ssl=False) as response,
+            ):
+                return response.status
+        except (aiohttp.ClientError, TimeoutError):
+            return None
+
     async def close(self) -> None:
         if "blobs" in vars(self):
             await self.blobs.close()
@@ -92,14 +105,11 @@ class ClusterContext:
     async def _probe_node(self, node: NodeConfig, timeout: float) -> NodeStatus | None:
         if node.role is Role.ETCD:
             return await self._probe_etcd_member(node.address, timeout)
+        if node.role is Role.GATEWAY:  # Any response shows liveness.
+            return NodeStatus() if await self.probe_gateway(node, "/healthz", timeout) else None
         try:
-            if node.role is not Role.GATEWAY:
-                return await self.rpc.call(node.address, GET_STATUS, None, timeout=timeout)
-            # Any response shows liveness. The request carries no secret, so the certificate's issuer is irrelevant.
-            url = f"{self.config.get_gateway_url(node)}/healthz"
-            async with asyncio.timeout(timeout), aiohttp.ClientSession() as session, session.get(url, ssl=False):
-                return NodeStatus()
-        except (RpcError, aiohttp.ClientError, TimeoutError):
+            return await self.rpc.call(node.address, GET_STATUS, None, timeout=timeout)
+        except (RpcError, TimeoutError):
             return None
 
 
