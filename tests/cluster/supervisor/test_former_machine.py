@@ -8,6 +8,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
 from testbed.network import create_network
@@ -93,13 +94,15 @@ def test_one_of_two_machines_that_different_hosts_reach_stops_its_nodes(cluster)
     network, address = cluster.network, cluster.network.addresses["c"]
     for name in "ab":
         network.run_ip("c", f"route add blackhole {network.addresses[name]}")
+    time.sleep(2 * PROBE_TIMEOUT_SECONDS)  # A blackhole route does not drop the reply to a pending request.
     route_address(network, "d")
     # Host a keeps its route to the former machine, and therefore never reaches the successor.
     network.run_ip("a", f"neighbour replace {address} dev eth0 lladdr {MAC_ADDRESSES['c']} nud permanent")
     cluster.start_host("d")
     cluster.wait_until_ready("etcd-2")
     network.run_ip("d", f"route add blackhole {network.addresses['a']}")
+    time.sleep(2 * PROBE_TIMEOUT_SECONDS)
     with network.cut_links([("a", "b")]):
         network.run_ip("c", f"route delete blackhole {network.addresses['a']}")
-        time.sleep(20)
+        time.sleep(15)
         assert any("does not answer at" in cluster.get_host(name).read_log("supervisor") for name in "cd")
