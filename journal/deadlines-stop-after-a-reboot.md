@@ -14,3 +14,4 @@ count the monotonic time since a process first saw them. Deletion still needs a 
 **Cost.** If every running host's clock is ahead in that state, the cases that were pending before it end early.
 
 **Tests.** `test_batch_deadline_ends_after_a_reboot_without_half_of_the_hosts` and the next, in `tests/cluster/runtime/test_clock.py`.
+The cost is the expected failure `test_fast_minority_that_serves_alone_after_a_reboot_ends_no_batch_early`.

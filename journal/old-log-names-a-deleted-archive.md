@@ -14,3 +14,4 @@ collection, `acknowledge-loss` removes the references to the archive blobs that 
 **Cost.** The replaced pages stay for eight days at the default interval, or for longer if the archive changes less often. Backups omit them.
 
 **Tests.** `test_archive_is_readable_after_etcd_has_lost_a_collection` and the next, in `tests/cluster/catalog/test_metadata_loss.py`.
+The loss with an older log is the expected failure `test_archive_is_readable_after_etcd_has_lost_more_collections_than_are_retained`.

@@ -13,3 +13,4 @@
 **Limit.** A disk image, or a restoration that leaves `origin` in place, is not recognized. The first [looks like a reboot](reboot-beside-a-dead-host.md).
 
 **Test.** `test_replica_with_an_old_or_empty_disk_is_not_ready_beside_a_lagging_peer` in `tests/cluster/storage/test_blob_replication.py`.
+The limit is the expected failure `test_replica_from_a_disk_image_is_not_ready_beside_a_lagging_peer`.

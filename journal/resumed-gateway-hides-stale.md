@@ -15,3 +15,4 @@ request about a grid, each new leader and each study also reads the clocks of th
 request waits for up to 0.5 s, and then uses its host's time.
 
 **Test.** `test_latest_that_became_stale_during_a_suspension_is_stale` in `tests/cluster/runtime/test_outdated_clock.py`.
+The read without a majority is the expected failure `test_stale_result_is_not_fresh_on_a_resumed_host_that_reaches_no_other_supervisor`.

@@ -2,13 +2,17 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.transport.tasks import wait_for_event
-from tdopf.service import long_poll
+from tdopf.model.case_status import CaseStatus
+from tdopf.service import long_poll, state
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
+from tdopf.service.handlers import cases
 from tdopf.service.long_poll import LongPolls
 from tdopf.service.scheduler import RequestScheduler
 from tests.support.simulated_cluster import run_in_virtual_time
@@ -100,3 +104,27 @@ def test_change_without_a_write_and_an_error_both_end_the_wait():
         assert asyncio.get_running_loop().time() < 3
 
     run_in_virtual_time(run_scenario())
+
+
+def test_shared_read_does_not_return_the_successor_of_an_expected_case(monkeypatch):
+    def create_case(status, identity):
+        return Mock(case_id="case", status=status, format_identity=lambda: identity)
+
+    async def poll_case_twice():
+        register, polls = WatchedRegister(), []
+        register.write_value(create_case(CaseStatus.QUEUED, "case original"))
+        gateway = SimpleNamespace(long_polls=register.polls, find_case=lambda *_: register.read_value())
+        request = SimpleNamespace(path="/case", transport=object())
+        REQUEST_ACCESS.set(Access.READ)
+        for expected in ("", "case original"):  # The shared read runs in the first request's context.
+            state.EXPECTED_CASE.set(expected)
+            polls.append(asyncio.create_task(cases.get_case(gateway, request, "grid", "case", wait=60)))
+            await asyncio.sleep(0.1)
+        register.write_value(successor := create_case(CaseStatus.PUBLISHED, "case successor"))
+        assert await polls[0] is successor
+        with pytest.raises(NotFoundError, match="was deleted"):
+            await polls[1]
+
+    for module in (cases, state):
+        monkeypatch.setattr(module, "describe_case", lambda case: case)
+    run_in_virtual_time(poll_case_twice())

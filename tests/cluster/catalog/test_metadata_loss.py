@@ -433,3 +433,15 @@ async def test_grid_that_lost_only_studies_serves_without_its_deleted_archive(gr
             await collect_garbage(grid.context, 0.0)
     await acknowledge_rollback(grid, values)
     assert await grid.catalog.list_cases(grid.name) == grid.cases[1:]
+
+
+@mark_known_failure("a collection keeps only the last _MAX_PREDECESSOR_COUNT archive indexes")
+async def test_archive_is_readable_after_etcd_has_lost_more_collections_than_are_retained(grid):
+    with patch.multiple(case_sweep, RECENT_CASE_COUNT=1, _MAX_PREDECESSOR_COUNT=1):
+        await collect_garbage(grid.context, 0.0)
+        values = await read_values(grid)
+        for minute in (2, 3):
+            await grid.publish_case(await grid.submit_case(minute))
+            await collect_garbage(grid.context, 0.0)
+    await acknowledge_rollback(grid, values)
+    assert grid.cases[0] in await grid.catalog.list_cases(grid.name)

@@ -336,3 +336,12 @@ def test_fast_minority_that_boots_first_does_not_raise_the_lower_bound():
         samples = {name: ClockSample(create_reading(errors[name]), None) for name in names}
         state = update_clock_state(state, samples, 5, has_etcd_majority=True)
     assert get_cluster_bounds(state).earliest <= 0
+
+
+@mark_known_failure("after a reboot, the lower bound is the earliest answering clock, although all may be ahead")
+def test_fast_minority_that_serves_alone_after_a_reboot_ends_no_batch_early():
+    samples = dict.fromkeys("abc", ClockSample(create_reading(DAY), None))
+    state = update_clock_state(None, samples, host_count=7, has_etcd_majority=True)
+    batch = BatchRecord("batch", 1, None, START + 11, 90.0, stores_nodes=False)
+    with patch.object(CLUSTER_CLOCK, "state", state), patch("time.monotonic", return_value=batch.created_at):
+        assert not is_past_deadline(batch)

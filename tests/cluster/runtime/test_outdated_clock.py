@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from unittest.mock import AsyncMock, patch
 
 import pytest
@@ -14,6 +15,7 @@ from tdopf.cluster.transport.tasks import cancel_tasks
 from testbed.cluster import INFRASTRUCTURE_ROLES
 from testbed.deployment import start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver
+from tests.support.known_failures import mark_known_failure
 
 
 @pytest.fixture(scope="module")
@@ -126,6 +128,31 @@ def test_latest_is_stale_if_the_peers_answer_one_second_after_a_suspension(deplo
     case = deployment.run(publish_result)
     time.sleep(5)
     assert run_with_clock_error(read_stale_reason, case.finished_at - time.time(), True)
+
+
+@mark_known_failure("a read keeps its host's time unless a majority of the supervisors answers")
+def test_stale_result_is_not_fresh_on_a_resumed_host_that_reaches_no_other_supervisor(deployment, run_with_clock_error):
+    async def read_after_suspension(context):
+        def call_unless_peer_supervisor(address, *arguments, **options):
+            if address in [context.config.get_host(name).address for name in "bc"]:
+                return asyncio.ensure_future(AsyncMock(side_effect=UnavailableError)())
+            if arguments[0] is clock_exchange.GET_CLOCK_STATE:  # The supervisor has not yet compared the clocks.
+                return AsyncMock(return_value=CLUSTER_CLOCK.state)()
+            return call(address, *arguments, **options)
+
+        call, grid = context.rpc.call, GridDriver(context)
+        with patch.object(context.rpc, "call", call_unless_peer_supervisor):
+            await grid.register_model()
+            await grid.catalog.update_policy(grid.name, interval_seconds=60.0)
+            await grid.elect_leader()
+            with patch("tests.cluster.catalog.test_catalog.time", time=CLUSTER_CLOCK.get_time):
+                case = await grid.publish_case(await grid.submit_case(0))
+            if time.time() - case.finished_at < 120:
+                pytest.fail("the result must be stale at the true time")
+            with suppress(EtcdUnavailableError):
+                assert (await grid.get_latest()).stale_reason
+
+    run_with_clock_error(read_after_suspension, -3600, True)
 
 
 def test_time_is_confirmed_without_one_host_but_not_without_two(deployment, run_with_clock_error):

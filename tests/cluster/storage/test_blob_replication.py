@@ -17,7 +17,9 @@ from tdopf.cluster.storage.messages import (
 )
 from tdopf.cluster.storage.sweep import DigestSet
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
+from tdopf.filesystem.origin import mark_as_original
 from testbed.cluster import start_cluster, wait_until, wait_until_async
+from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.anyio
 
@@ -319,6 +321,23 @@ async def test_replica_with_an_old_or_empty_disk_is_not_ready_beside_a_lagging_p
     cluster.start_node("storage-0", wait=False)
     cluster.start_node("storage-1")
     await wait_for_replication(cluster, data)
+
+
+@mark_known_failure("a start from a disk image is indistinguishable from a reboot")
+async def test_replica_from_a_disk_image_is_not_ready_beside_a_lagging_peer(cluster, context):
+    image = cluster.copy_disk("storage-1")
+    cluster.stop_node("storage-2")
+    await context.blobs.put(data := os.urandom(100))
+    for name in ("storage-0", "storage-1"):
+        cluster.stop_node(name)
+    cluster.restore_disk("storage-1", image)
+    mark_as_original(cluster.directory.get_node_directory("storage-1"))  # An image preserves st_ctime_ns.
+    cluster.start_node("storage-1", wait=False)
+    cluster.start_node("storage-2")
+    is_ready = await is_ready_after_repair(cluster, context, "storage-1", "storage-2")
+    cluster.start_node("storage-0")
+    await wait_for_replication(cluster, data)
+    assert not is_ready
 
 
 async def test_restart_of_a_peer_does_not_undo_a_collection_that_one_replica_missed(cluster, context):

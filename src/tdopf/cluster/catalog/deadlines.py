@@ -3,6 +3,22 @@
 from math import inf
 
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
+from tdopf.cluster.runtime.clock import CLOCK_TOLERANCE_SECONDS, CLUSTER_CLOCK
+from tdopf.model.case_status import CaseStatus
+
+PUBLICATION_RETRY_SECONDS = 0.25
+
+
+def is_late_in_peer_time(case: CaseRecord) -> bool:
+    """Return whether ``case`` is a new publication that a peer's time dates after its deadline.
+
+    Either this host was paused or that peer's clocks jumped, so the case must stay pending until a host finds it
+    overdue or the clocks agree.
+    """
+    lead_seconds = CLUSTER_CLOCK.state.peer_lead_seconds if CLUSTER_CLOCK.state else 0.0
+    is_new_publication = case.status is CaseStatus.PUBLISHED and case.finished_before is None
+    latency_seconds = (case.finished_at or 0.0) - case.received_at
+    return is_new_publication and lead_seconds > CLOCK_TOLERANCE_SECONDS and latency_seconds >= case.deadline_seconds
 
 
 class DeadlineTracker:

@@ -22,7 +22,7 @@ from tdopf.cluster.catalog.checked_reads import (
     require_intact,
 )
 from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum, is_damaged
-from tdopf.cluster.catalog.deadlines import DeadlineTracker
+from tdopf.cluster.catalog.deadlines import PUBLICATION_RETRY_SECONDS, DeadlineTracker, is_late_in_peer_time
 from tdopf.cluster.catalog.errors import (
     DamagedRecordError,
     GridDeletedError,
@@ -153,7 +153,9 @@ class GridStore:
             lambda names: read_from_majority(etcd, list(map(Get, names)), traffic_class=TrafficClass.READ_BATCH)
         )
 
-    async def read_grid(self, grid: GridId | str, *, check_mark: bool = True) -> VersionedGrid:
+    async def read_grid(
+        self, grid: GridId | str, *, check_mark: bool = True, refresh_time: bool = False
+    ) -> VersionedGrid:
         """Return the grid's record with no overdue case in it: a missed deadline is committed before it is reported.
 
         A name stands for the grid that has it now. An operation resolves it once, and continues with the record's ID.
@@ -163,6 +165,8 @@ class GridStore:
             marks = await self.get_marks()
             read_started = time.monotonic()
             item, tombstone = await self._read_grid_item(name)
+            if refresh_time:  # After the read, which has shown that a majority is reachable.
+                await CLUSTER_CLOCK.refresh_time()
             await CLUSTER_CLOCK.confirm_time_after_jump()
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
@@ -244,6 +248,9 @@ class GridStore:
 
         False means that the caller must read again. A retransmission of this very change may be the cause.
         """
+        if any(map(is_late_in_peer_time, change.cases)):
+            await asyncio.sleep(PUBLICATION_RETRY_SECONDS)
+            return False
         latest, blob_conditions = change.grid.latest, list[Compare]()
         for case in change.cases:
             warm_state = latest.warm_state if latest and latest.case == case else None
@@ -323,7 +330,7 @@ class GridStore:
     ) -> Change:
         """Apply ``transition`` to the grid's current record, again after each conflict."""
         while True:
-            current = await self.read_grid(grid)
+            current = await self.read_grid(grid, refresh_time=leadership is not None)
             change = transition(current.record)
             if change.has_new_model:  # A submission that is in flight names the manifest that this may replace.
                 await self._blobs.retain([current.record.model.manifest])

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog import keys, transitions
 from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_keys
 from tdopf.cluster.catalog.checksums import create_record_put
+from tdopf.cluster.catalog.deadlines import PUBLICATION_RETRY_SECONDS, is_late_in_peer_time
 from tdopf.cluster.catalog.errors import (
     CaseEndedError,
     ClaimLostError,
@@ -99,8 +100,12 @@ class StudyQueue:
         """Give the study the final record that ``end_case`` returns, or raise ``CaseEndedError`` if it has one."""
         while True:
             case, state = await self._read_pending(grid, case_id)
+            await CLUSTER_CLOCK.refresh_time()
             is_late = is_overdue(case) or (state.batch is not None and state.batch.is_expired)
             ended = transitions.mark_missed(case, CLUSTER_CLOCK.get_time()) if is_late else end_case(case)
+            if is_late_in_peer_time(ended):
+                await asyncio.sleep(PUBLICATION_RETRY_SECONDS)
+                continue
             conditions = state.conditions + await self._store.retain_case_blobs(ended)
             ended = replace(ended, finished_before=CLUSTER_CLOCK.get_bounds().latest)
             if await self._commit(conditions, _list_writes(case, ended), claim):

@@ -38,7 +38,7 @@ from tdopf.service.limits import iterate_body
 from tdopf.service.outdated_models import check_model_is_current
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
-from tdopf.service.state import Gateway, parse_case_id
+from tdopf.service.state import Gateway, parse_case_id, require_expected_case
 from tdopf.service.views import describe_case
 
 ROUTES = RouteTable("Cases")
@@ -118,7 +118,7 @@ async def get_case(gateway: Gateway, request: web.Request, grid: GridName, time:
     """
     read_case = partial(gateway.find_case, grid, time)
     case = await gateway.long_polls.poll_until(request, grid, read_case, lambda case: case.status.is_final, wait)
-    return describe_case(case)
+    return describe_case(require_expected_case(case))  # Long polls share their reads.
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/forecasts", Access.READ)
