@@ -10,6 +10,8 @@
 count the monotonic time since a process first saw them. Deletion still needs a majority of all hosts.
 
 **Failed attempt.** At first that bound was kept like a majority's. An independent test booted two fast clocks first, which then ended cases although a third host was right.
+Without an etcd quorum they also gave 410 for an unexpired result. Such a read now uses only the bound of a majority of all hosts, and otherwise gives 503
+(`test_fast_minority_that_boots_first_expires_no_result`).
 
 **Cost.** If every running host's clock is ahead in that state, the cases that were pending before it end early.
 

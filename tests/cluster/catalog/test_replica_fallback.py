@@ -1,6 +1,7 @@
 """Without an etcd quorum, an outdated replica yields no deleted, replaced or expired result."""
 
 import asyncio
+import time
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from datetime import timedelta
@@ -14,7 +15,7 @@ from tdopf.api.types import PolicyUpdate
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
-from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_SECONDS, TimeRange
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_SECONDS, ClockSample, TimeRange, update_clock_state
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.method import RpcError
 from tdopf.service.handlers.grids import update_policy
@@ -117,6 +118,20 @@ async def test_replica_is_not_used_while_a_gateway_may_change_a_retention_period
     with (
         patch.object(grid.context.directory, "are_hosts_upgraded", return_value=False),
         isolate_finder(grid, revision) as finder,
+        pytest.raises(EtcdUnavailableError),
+    ):
+        await finder.find_case(grid.name, case.case_id)
+
+
+@run_with_grid
+async def test_fast_minority_that_boots_first_expires_no_result(grid):
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=3600.0)
+    case, _ = await publish_forecast(grid, 0), await publish_forecast(grid, 5)
+    offset = time.time() - time.monotonic() + 86400
+    samples = dict.fromkeys("ab", ClockSample(TimeRange(offset, offset), None))
+    with (
+        isolate_finder(grid, await read_applied_revision(grid)) as finder,
+        patch.object(CLUSTER_CLOCK, "state", update_clock_state(None, samples, 5, has_etcd_majority=True)),
         pytest.raises(EtcdUnavailableError),
     ):
         await finder.find_case(grid.name, case.case_id)

@@ -5,6 +5,7 @@ period. The storage nodes record all three, so a record is used only if a majori
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -115,7 +116,9 @@ class CaseFinder:
         bounds, state = CLUSTER_CLOCK.get_bounds(), CLUSTER_CLOCK.state
         now = CLUSTER_CLOCK.get_time() if state and state.is_confirmed else bounds.latest
         corrections = CLUSTER_CLOCK.get_corrections()
-        current = apply_retention(grid, case, bounds.earliest, corrections)
+        # The known lower bound of an unconfirmed state may come from a minority of clocks.
+        earliest = time.monotonic() + state.bounds.earliest if state and not state.is_confirmed else bounds.earliest
+        current = apply_retention(grid, case, earliest, corrections)
         if current != apply_retention(grid, case, now, corrections):
             raise _NoFinalRecordError  # No majority of clocks shows whether the period has ended.
         return current
