@@ -340,6 +340,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [comparison-of-padded-raw-branches](comparison-of-padded-raw-branches.md),
 [comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),
 [compensator-range-at-lowered-voltage](compensator-range-at-lowered-voltage.md),
+[compensator-secondary-cost](compensator-secondary-cost.md),
+[compensator-shared-limit](compensator-shared-limit.md),
+[compensator-zero-rating](compensator-zero-rating.md),
 [competing-recoveries-never-finish](competing-recoveries-never-finish.md),
 [concurrent-read-raises-key-error](concurrent-read-raises-key-error.md),
 [configuration-command-gaps](configuration-command-gaps.md),
@@ -382,6 +385,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [group-addition-left-manifests-unmirrored](group-addition-left-manifests-unmirrored.md),
 [group-addition-waits-for-other-group](group-addition-waits-for-other-group.md),
 [health-ignores-silent-supervisor](health-ignores-silent-supervisor.md),
+[health-omits-refusing-gateway](health-omits-refusing-gateway.md),
 [idle-island-keeps-ramp](idle-island-keeps-ramp.md),
 [idle-island-misjudged](idle-island-misjudged.md),
 [import-island-infeasible](import-island-infeasible.md),
@@ -403,6 +407,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
 [load-on-its-vlow-kink](load-on-its-vlow-kink.md),
 [load-stays-outside-its-band](load-stays-outside-its-band.md),
+[long-poll-returns-a-successor](long-poll-returns-a-successor.md),
 [lost-correction-before-a-later-loss](lost-correction-before-a-later-loss.md),
 [lost-grid-cannot-be-added](lost-grid-cannot-be-added.md),
 [lost-load-beside-a-half-open-line](lost-load-beside-a-half-open-line.md),
@@ -432,6 +437,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
 [paused-child-processes](paused-child-processes.md),
+[paused-leader-publishes-late](paused-leader-publishes-late.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
 [paused-parser-stops-grid](paused-parser-stops-grid.md),
 [peak-missed-its-deadline](peak-missed-its-deadline.md),
@@ -465,6 +471,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [screening-counts-reserve-twice](screening-counts-reserve-twice.md),
 [screening-extrapolates-curve](screening-extrapolates-curve.md),
 [screening-uses-restored-voltage-limit](screening-uses-restored-voltage-limit.md),
+[second-port-change-refuses-forecasts](second-port-change-refuses-forecasts.md),
 [shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
@@ -475,6 +482,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [steady-download-disconnected](steady-download-disconnected.md),
 [stopped-cluster-accepts-every-move](stopped-cluster-accepts-every-move.md),
 [storage-leads-without-a-change](storage-leads-without-a-change.md),
+[storage-var-threshold-false-verdict](storage-var-threshold-false-verdict.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
