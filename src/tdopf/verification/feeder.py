@@ -23,6 +23,7 @@ from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
 from tdopf.verification.secondary_costs import compute_control_cost, compute_operation_cost
 from tdopf.verification.sparse import SparsePattern
+from tdopf.verification.voltage_stability import check_voltage_stability
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,6 +82,8 @@ def verify_feeder(
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
         check_neutrals(findings, circuit, flow.neutral_admittance_pu, flow.port_mva)
+        if not findings.violations:  # An inexact power flow or an unstable neutral can also cause a negative pivot.
+            check_voltage_stability(findings, circuit.loads, solution.voltage_pu, flow.pivot_margin_pu, flow.port_mva)
         check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)

@@ -40,11 +40,16 @@ def compute_neutral_admittances(
     return np.array(admittances, np.complex128)
 
 
+def compute_admittance_tolerance(port_mva: ComplexArray) -> float:
+    """Return the largest ``abs(b) - abs(a)`` that counts as stable with ports that consume ``port_mva``."""
+    return float(_TOLERANCE * np.abs(port_mva).sum() + _ROUNDING_ADMITTANCE_PU)
+
+
 def check_neutrals(findings: Findings, circuit: Circuit, admittances: ComplexArray, port_mva: ComplexArray) -> None:
     """Refuse each neutral that is at a saddle point. See ``PowerFlow``."""
     for indices, (direct, conjugate) in zip(list_neutral_ports(circuit), admittances, strict=True):
         size_mva = np.abs(port_mva[indices])
-        is_saddle = abs(conjugate) - abs(direct) > _TOLERANCE * size_mva.sum() + _ROUNDING_ADMITTANCE_PU
+        is_saddle = abs(conjugate) - abs(direct) > compute_admittance_tolerance(port_mva[indices])
         if is_saddle:
             owners = np.concatenate([each.name.repeat(np.diff(each.offset)) for each in (circuit.loads, circuit.ders)])
             names = dict.fromkeys(name.decode() for name in owners[indices[np.argsort(-size_mva, kind="stable")]])

@@ -19,7 +19,8 @@ from tdopf.verification.ders import POSITIVE_SEQUENCE, compute_der_port_kva, lis
 from tdopf.verification.floating_neutrals import compute_neutral_admittances
 from tdopf.verification.loads import compute_port_voltages, evaluate_loads
 from tdopf.verification.passive_network import PassiveNetwork, list_admittance_entries
-from tdopf.verification.sparse import SparsePattern, analyze_pattern, solve_sparse
+from tdopf.verification.sparse import SparsePattern, analyze_pattern, compute_pivot_margins, solve_sparse
+from tdopf.verification.voltage_stability import has_low_load_voltage
 
 _EPSILON = np.spacing(1.0)
 
@@ -36,6 +37,7 @@ class PowerFlow:
     port_mva: ComplexArray  # Consumed by each port of the loads and then the DERs.
     is_near_jump: BoolArray  # Per load port; see PortLoads.jump.
     neutral_admittance_pu: ComplexArray  # See compute_neutral_admittances.
+    pivot_margin_pu: FloatArray  # Per node; see compute_pivot_margins. Empty unless has_low_load_voltage.
 
 
 @compile_cached(nogil=True, error_model="numpy")
@@ -175,9 +177,8 @@ def solve_power_flow(
     if np.count_nonzero(circuit.ders.is_balanced):
         coupled = _differentiate_balanced_currents(circuit.ders, port_voltage[load_port_count:], der_power)
         derivatives = np.vstack((derivatives, coupled))
-    solve_jacobian = partial(
-        solve_sparse, pattern or analyze_jacobian(circuit), derivatives, network.list_admittances()
-    )
+    jacobian = (pattern or analyze_jacobian(circuit), derivatives, network.list_admittances())
+    solve_jacobian = partial(solve_sparse, *jacobian)
     steps = solve_jacobian(sides)
 
     correction = steps[0]
@@ -187,6 +188,7 @@ def solve_power_flow(
     )
     current += current_change
     draw = -complex(np.vdot(current[-len(source_voltage) :], source_voltage))
+    has_low_voltage = has_low_load_voltage(circuit.loads, port_voltage[:load_port_count])
     return PowerFlow(
         correction_pu=correction,
         voltage_error_pu=error,
@@ -197,4 +199,5 @@ def solve_power_flow(
         port_mva=power,
         is_near_jump=loads.jump != 0,
         neutral_admittance_pu=compute_neutral_admittances(circuit, solve_jacobian),
+        pivot_margin_pu=compute_pivot_margins(*jacobian) if has_low_voltage else np.empty(0),
     )

@@ -15,7 +15,7 @@ from scipy.sparse import csc_array, eye_array
 from scipy.sparse.linalg import splu
 
 from tdopf.kernel_cache import compile_cached
-from tdopf.model.arrays import ComplexArray, IndexArray
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 
 Block = tuple[complex, complex]
 UnsignedArray = NDArray[np.uint32]  # Numba omits the test for a negative index.
@@ -185,7 +185,8 @@ def _assemble_and_solve(
     coefficients: ComplexArray,
     factors: ComplexArray,
     right_hand_sides: ComplexArray,
-) -> ComplexArray:
+) -> tuple[ComplexArray, ComplexArray]:
+    """Return the solutions, and the inverted pivots in elimination order."""
     position, column_start, target, entry_block = pattern
     size = len(position)
     blocks = np.zeros((size + 2 * len(target), 2), np.complex128)
@@ -204,7 +205,7 @@ def _assemble_and_solve(
     for unknown in range(size):
         for part in range(2):
             solutions[part, unknown] = x[position[unknown], part]
-    return solutions
+    return solutions, blocks[:size]
 
 
 def analyze_pattern(row: IndexArray, column: IndexArray, size: int, root: int) -> SparsePattern:
@@ -230,6 +231,21 @@ def solve_sparse(
 
     The first entries of the matrix are ``coefficients``, of shape [entry, 2]. The others multiply by ``factors``.
     """
+    return _solve_with_pivots(pattern, coefficients, factors, right_hand_sides)[0]
+
+
+def compute_pivot_margins(pattern: SparsePattern, coefficients: ComplexArray, factors: ComplexArray) -> FloatArray:
+    """Return the smaller singular value of each unknown's pivot in ``solve_sparse``, signed as its determinant."""
+    right_hand_sides = np.zeros((2, len(pattern.position)), np.complex128)
+    by_real, by_imaginary = _solve_with_pivots(pattern, coefficients, factors, right_hand_sides)[1][pattern.position].T
+    direct, conjugate = np.abs(by_real - 1j * by_imaginary), np.abs(by_real + 1j * by_imaginary)
+    margins: FloatArray = np.copysign(2 / (direct + conjugate), direct - conjugate)
+    return margins
+
+
+def _solve_with_pivots(
+    pattern: SparsePattern, coefficients: ComplexArray, factors: ComplexArray, right_hand_sides: ComplexArray
+) -> tuple[ComplexArray, ComplexArray]:
     expected = (len(pattern.entry_block), (2, len(pattern.position)))
     if (actual := (len(coefficients) + len(factors), right_hand_sides.shape)) != expected:
         raise ValueError(f"the entry count and the shape of right_hand_sides are {actual}; pattern needs {expected}")

@@ -110,9 +110,11 @@ def solve_with_loads_in_band(iterate: CoupledIterate, options: SolverOptions, ob
 def has_excesses_near_band(iterate: CoupledIterate) -> bool:
     """Return whether a feeder that exceeds priced limits has a port for ``LoadSide.BAND``.
 
-    At ``scarcity_cost_weight`` the network needs the excesses, so hard bounds on those loads would make it infeasible.
+    At ``scarcity_cost_weight``, a price above ``scarcity_price`` shows that the network needs the excesses, so hard
+    bounds on those loads would make it infeasible. The weight alone can be due to the previous interval's prices.
     """
-    if iterate.weights.cost <= iterate.options.scarcity_cost_weight:
+    options, weight = iterate.options, iterate.weights.cost
+    if weight <= options.scarcity_cost_weight and abs(iterate.master.y).max() > weight * options.scarcity_price:
         return False
     port_counts = iterate.replies[iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT]
     return bool(port_counts.any())
