@@ -42,9 +42,7 @@ def create_load_side_case(directory):
     return set_limits(read_grid_directory(directory, process_count=1)), None
 
 
-@pytest.mark.parametrize(
-    "create_case", [create_holding_case, create_held_limit_case, create_band_case, create_load_side_case]
-)
+@pytest.mark.parametrize("create_case", [create_holding_case, create_held_limit_case, create_load_side_case])
 def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
     grid, table = create_case(tmp_path)
     forecast = parse_forecast(table, index_grid(grid)) if table else None

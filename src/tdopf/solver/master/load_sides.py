@@ -121,12 +121,17 @@ def has_excesses_near_band(iterate: CoupledIterate) -> bool:
 
 
 def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> bool:
-    """Return whether ``LoadSide.BAND`` in the feeders with an excess lowers the cost. If not, restore ``iterate``."""
-    if not count_remaining_iterations(iterate):
+    """Return whether ``LoadSide.BAND`` in the feeders with an excess lowers the cost. If not, restore ``iterate``.
+
+    If each of those feeders has a port for it, the search may remove every excess, so it is exempt from the budget.
+    """
+    has_excess = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0
+    is_optional = not iterate.replies[has_excess, Reply.BAND_PORT_COUNT].all()
+    if is_optional and not count_remaining_iterations(iterate):
         return False
-    saved, has_excess = iterate.save_solution(), iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0
+    saved = iterate.save_solution()
     with suppress(ConvergenceError):
-        _confine_to_band(iterate, has_excess, options, observe, InfeasibilityMonitor(options), is_optional=True)
+        _confine_to_band(iterate, has_excess, options, observe, InfeasibilityMonitor(options), is_optional=is_optional)
         if compute_total_cost(iterate) < compute_total_cost(saved):
             return True
     iterate.restore_solution(saved)
