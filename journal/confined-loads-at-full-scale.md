@@ -17,6 +17,6 @@ No case failed with `load_jump`.
 **Cost.** All 170 results needed `loads_confined`. It took a median of 21 iterations and at most 118 on the real day, and 18 and 65 on the as-found day.
 The median warm solve took 46 on both. Around the real day's noon, a run of about 18 iterations is followed by about 50 of that stage.
 
-**Open.** At the peak of seed 31102, the network has a deficit of about 200 MW unless feeders exceed their emergency limits. 09ab128 ends 19:15 to 19:55 as `infeasible`.
-104caf3 publishes 19:15 to 19:25 in 160 to 309 iterations, and ends 19:30 and 19:35 as `did not converge`. Whether their ramp and move limits
-admit a solution is unknown, and no small input shows the failure.
+**A deficit.** At the peak of seed 31102, the network has a deficit of about 200 MW unless feeders exceed their emergency limits. 09ab128 ends 19:15 to 19:55 as `infeasible`.
+104caf3 publishes 19:15 to 19:25 in 160 to 309 iterations, and ends 19:30 and 19:35 as `did not converge`. With [the fixes for that peak](peak-missed-its-deadline.md),
+61eb3ff solves all 14 intervals from 18:30 to 19:35, the last five in 93 to 303 iterations (`--local`, so without a deadline).
