@@ -18,6 +18,6 @@ reproduction got 503 in four of five runs. The likely cause is the TLS handshake
 **Cost.** Requests wait for over a second at the start of the cut. A corrupt member that is also the only reachable one was not detected
 by that process, until it [forwarded its reads](only-reachable-member-is-corrupt.md).
 
-**Tests.** `tests/cluster/etcd/test_etcd_confirmations.py`, with an expected failure for the two faults;
+**Tests.** `tests/cluster/etcd/test_etcd_confirmations.py`;
 `test_client_that_reaches_one_member_reads_writes_and_keeps_its_lease` in `tests/cluster/etcd/test_etcd_client.py`; and
 `tests/cluster/coordinator/test_cut_link.py`.

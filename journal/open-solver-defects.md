@@ -25,8 +25,8 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | The edge of feasibility | [Mostly fixed](edge-of-feasibility.md). A generated grid of two feeders, seed 5, still fails at a feeder's threshold |
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |
-| A rated branch of less than 1e-8 pu | [Mostly fixed](rated-bus-tie.md) |
-| A feeder without a power flow, with emergency limits | The reason names it, but is [no verdict](collapsed-feeder-without-verdict.md) |
+| A rated branch of 1e-8 pu or less | [Mostly fixed](rated-bus-tie.md) |
+| A feeder without a power flow, with emergency limits | [Mostly fixed](collapsed-feeder-without-verdict.md) |
 | An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept. A discount of the emergency tier that is up to 128 times smaller changes nothing |
 
 ## Without a small reproduction

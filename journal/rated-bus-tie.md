@@ -1,6 +1,6 @@
 # A rated branch below 1e-6 pu did not converge
 
-**Found by** the check of the [fix for ties of 1e-5 pu](bus-tie-does-not-converge.md).
+**Found by** the check of the [fix for ties of 1e-5 pu](bus-tie.md).
 
 **Symptom.** On networks of 12 to 300 buses with one to four such ties, 4 of 29 feasible cases failed at 3e-7 pu, 11 of 29 at 1e-7, 33 of 36 at 1e-8 and 34 of 38 at 1e-9.
 None failed without the ratings.

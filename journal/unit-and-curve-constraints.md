@@ -36,7 +36,7 @@ Also, one machine's `p_mw` of 150 MW raised a unit of 200 MW to 250 MW. Now only
 **Cost.** Building the inequalities takes about 0.25 s per 1,000 curves. Hundreds of jagged curves took up to 111 iterations, against 21 to 33 with convex ones.
 With 616 units that each join three unrelated buses, fill-in made the full-scale solve take 90 to 116 s on a loaded machine.
 
-**Open.** The search is local, so it can miss the second peak of a curve. That is a strict expected failure.
+The search is local, so a failed case is [solved over the parts of its curves](reflex-corner-false-verdict.md).
 
 **Tests.** `tests/solver/transmission/test_units_and_polygons.py`, the variants with units and polygons in `tests/support/transmission_networks.py`,
 and `tests/formats/powsybl/test_cgmes_{unit_minimum,unit_reserve,remaining_machine,curve_fitting}.py`.

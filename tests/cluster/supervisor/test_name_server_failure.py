@@ -42,9 +42,9 @@ def run_name_server(address):
             server.shutdown()
 
 
-def list_stopped_pids(tmp_path):
+def list_stopped_pids(tmp_path, check_cluster=lambda _: None, options=""):
     """Run in a thread of its own, which enters a new mount namespace."""
-    (path := tmp_path / "resolv.conf").write_text("nameserver 10.77.0.253\nnameserver 10.77.0.254\n")
+    (path := tmp_path / "resolv.conf").write_text("nameserver 10.77.0.253\nnameserver 10.77.0.254\n" + options)
     with create_network("abc") as network:
         if ctypes.CDLL(None).unshare(CLONE_NEWNS):
             raise OSError("unshare(CLONE_NEWNS) failed")
@@ -55,10 +55,12 @@ def list_stopped_pids(tmp_path):
         with (
             run_name_server("10.77.0.253") as first_server,
             run_name_server("10.77.0.254"),
-            start_deployment(tmp_path, "abc", 0, ["etcd"], network=network) as cluster,
+            start_deployment(tmp_path, "abc", 0, ["etcd", "storage"], network=network) as cluster,
         ):
             pids = {cluster.get_pid(f"etcd-{index}") for index in range(3)}
+            cluster.storage_pid = cluster.get_pid("storage-2")
             first_server.shutdown()  # Its socket stays open, so each query times out.
+            check_cluster(cluster)
             time.sleep(16)
             return pids - {process.pid for name in "abc" for process in cluster.get_host(name).list_processes()}
 
@@ -66,3 +68,14 @@ def list_stopped_pids(tmp_path):
 def test_members_keep_running_without_the_first_name_server(tmp_path):
     with ThreadPoolExecutor(1) as executor:
         assert not executor.submit(list_stopped_pids, tmp_path).result()
+
+
+def test_storage_node_restarts_without_the_first_name_server(tmp_path):
+    def check_restart(cluster):
+        process_count = len(cluster.get_host("c").list_processes())
+        os.kill(cluster.storage_pid, 9)
+        time.sleep(15)
+        assert len(cluster.get_host("c").list_processes()) >= process_count
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(list_stopped_pids, tmp_path, check_restart, "options timeout:2\n").result()

@@ -11,7 +11,7 @@ from tdopf.cluster.config.schema import Address, Role
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS
 from tdopf.cluster.supervisor.messages import GET_INSTANCE_ID, PROBE_HOST, HostProbeRequest, InstanceId
-from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.client import CONNECT_TIMEOUT_SECONDS, RpcClient
 from tdopf.cluster.transport.server import Handlers
 
 REPLICA_ROLES = (Role.ETCD, Role.STORAGE)
@@ -36,7 +36,9 @@ class HostIdentity:
 
     async def check_address(self) -> bool:
         """Return whether this supervisor answers at the host's address, as this machine resolves it."""
-        if instances := await self._fetch_instance_ids(self._list_addresses(self._instance.host_name)):
+        # A replica's start waits for this, so its name lookup may take as long as that of any other connection.
+        addresses = self._list_addresses(self._instance.host_name)
+        if instances := await self._fetch_instance_ids(addresses, CONNECT_TIMEOUT_SECONDS + PROBE_TIMEOUT_SECONDS):
             self._has_local_conflict = instances != [self._instance]
         return instances == [self._instance]
 
@@ -54,13 +56,13 @@ class HostIdentity:
     async def _probe_host(self, request: HostProbeRequest) -> list[InstanceId]:
         is_newer = request.revision > self._context.config.revision
         addresses = [Address(request.hostname, request.port)] if is_newer else self._list_addresses(request.host_name)
-        return await self._fetch_instance_ids(addresses)
+        return await self._fetch_instance_ids(addresses, PROBE_TIMEOUT_SECONDS)
 
     def _list_addresses(self, host_name: str) -> list[Address]:
         """Return the host's address, or an empty list if the host has been removed."""
         return [host.address for host in self._context.config.hosts if host.name == host_name]
 
-    async def _fetch_instance_ids(self, addresses: list[Address]) -> list[InstanceId]:
+    async def _fetch_instance_ids(self, addresses: list[Address], timeout_seconds: float) -> list[InstanceId]:
         # An established connection would not follow a change of a DNS record or of a NAT rule.
         with closing(RpcClient(self._tls_context)) as rpc:
-            return list((await rpc.gather_replies(addresses, GET_INSTANCE_ID, None, PROBE_TIMEOUT_SECONDS)).values())
+            return list((await rpc.gather_replies(addresses, GET_INSTANCE_ID, None, timeout_seconds)).values())
