@@ -308,6 +308,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
 [available-power-raises-minimum](available-power-raises-minimum.md),
+[band-search-omitted](band-search-omitted.md),
 [batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
@@ -421,6 +422,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [matpower-surplus-names](matpower-surplus-names.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
 [minority-mark-is-confirmed](minority-mark-is-confirmed.md),
+[missed-comparison-publishes-late](missed-comparison-publishes-late.md),
 [moved-member-keeps-old-log](moved-member-keeps-old-log.md),
 [moved-member-lacks-predecessor](moved-member-lacks-predecessor.md),
 [n1-pump-is-lost-load](n1-pump-is-lost-load.md),
@@ -443,6 +445,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [peak-missed-its-deadline](peak-missed-its-deadline.md),
 [piped-correction-refused](piped-correction-refused.md),
 [probe-read-as-success](probe-read-as-success.md),
+[ramps-hide-a-small-deficit](ramps-hide-a-small-deficit.md),
 [rated-bus-tie](rated-bus-tie.md),
 [rating-scale-overloads-shared-breaker](rating-scale-overloads-shared-breaker.md),
 [raw-deflate-refused](raw-deflate-refused.md),
@@ -458,6 +461,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [repeated-addition-adds-second-group](repeated-addition-adds-second-group.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
 [rescaled-run-held-by-windows](rescaled-run-held-by-windows.md),
+[rescaled-run-lost-cases](rescaled-run-lost-cases.md),
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
 [restoration-onto-full-disks](restoration-onto-full-disks.md),
 [restore-uses-other-configuration](restore-uses-other-configuration.md),
@@ -474,6 +478,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [second-port-change-refuses-forecasts](second-port-change-refuses-forecasts.md),
 [shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
+[slow-lookup-blocks-restart](slow-lookup-blocks-restart.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
 [stable-wye-load-refused](stable-wye-load-refused.md),
@@ -507,6 +512,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [unit-split-breaks-ramp](unit-split-breaks-ramp.md),
 [unnamed-column-ignored](unnamed-column-ignored.md),
 [unreachable-hosts-admit-saved-token](unreachable-hosts-admit-saved-token.md),
+[unstable-power-flow-published](unstable-power-flow-published.md),
 [upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),
 [upgrade-changes-saved-export](upgrade-changes-saved-export.md),
 [upgrade-ignores-new-fixed-tap](upgrade-ignores-new-fixed-tap.md),
