@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import time
 from contextlib import suppress
 
@@ -49,6 +50,12 @@ def has_member_process(cluster, machine_name):
     return has_member_process(cluster, machine_name)
 
 
+def wait_until_replaced(cluster):
+    """etcd can also exit by itself, when the leader commits an entry that only the successor has acknowledged."""
+    wait_until(lambda: "does not answer at" in cluster.get_host("c").read_log("supervisor"))
+    assert not has_member_process(cluster, "c")
+
+
 def start_successor(cluster):
     route_address(cluster.network, "d")
     cluster.start_host("d")
@@ -67,15 +74,28 @@ def test_member_of_a_partitioned_former_machine_stops_when_it_reconnects(cluster
     with cluster.network.cut_links([("c", "a"), ("c", "b")]):
         start_successor(cluster)
     route_address(cluster.network, "d")
-    wait_until(lambda: "does not answer at" in cluster.get_host("c").read_log("supervisor"))
-    assert not has_member_process(cluster, "c")
+    wait_until_replaced(cluster)
     cluster.get_host("a").kill_all()
     put_value(cluster, b"saved")
 
 
+def test_member_of_a_former_machine_is_not_restarted_after_a_failure(cluster):
+    former_host, member = cluster.get_host("c"), psutil.Process(cluster.get_pid("etcd-2"))
+    supervisor = former_host.list_processes()[0]
+    supervisor.suspend()  # Its periodic probes must not detect the successor before the exit.
+    try:
+        member.send_signal(signal.SIGQUIT)  # Exits with status 2, like a panic.
+        start_successor(cluster)
+        log_length = len(former_host.read_log("supervisor"))
+    finally:
+        supervisor.resume()
+    wait_until_replaced(cluster)
+    assert "etcd member rejoined" not in former_host.read_log("supervisor")[log_length:]
+
+
 def test_former_machine_that_regains_the_address_does_not_resume_its_old_log(cluster):
     start_successor(cluster)
-    wait_until(lambda: not has_member_process(cluster, "c"))
+    wait_until_replaced(cluster)
     cluster.stop_node("etcd-1")
     put_value(cluster, b"saved")
     for name in "ad":

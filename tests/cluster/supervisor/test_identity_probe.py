@@ -31,10 +31,16 @@ def test_probe_detects_that_new_connections_reach_another_supervisor(tmp_path):
         results = [await supervisors[0]._identity.check_address()]
         addresses.reverse()  # Like a change of a DNS record, this affects only new connections.
         results.append(await supervisors[0]._identity.check_address())
+        addresses.reverse()
+        results.append(await supervisors[0]._identity.check_address())
+        conflicts = [supervisors[0]._identity.is_replaced]
+        conflicts += [supervisors[0]._identity.consume_conflict() for _ in range(2)]
         proxy.close()
         await cancel_tasks(tasks)
-        return results
+        return results, conflicts
 
     with start_cluster(tmp_path, roles=(Role.ETCD,)) as cluster:
         cluster.stop()
-        assert cluster.run(probe_around_change) == [True, False]
+        results, conflicts = cluster.run(probe_around_change)
+    assert results == [True, False, True]
+    assert conflicts == [True, True, False]  # A conflict between two reconciliations is reported once.

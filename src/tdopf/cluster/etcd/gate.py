@@ -11,6 +11,7 @@ A stopped member therefore starts in one of three ways:
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from math import inf
 
 from tdopf.cluster.etcd.member import EtcdMember
@@ -34,10 +35,17 @@ _RECOVERY_LEASE_SECONDS = 3.0
 
 
 class EtcdGate:
-    def __init__(self, context: ClusterContext, member: EtcdMember, state: ProcessState) -> None:
+    def __init__(
+        self,
+        context: ClusterContext,
+        member: EtcdMember,
+        state: ProcessState,
+        check_for_successor: Callable[[], Awaitable[None]],
+    ) -> None:
         self._context = context
         self._member = member
         self._state = state
+        self._check_for_successor = check_for_successor  # Raises if another machine has replaced this host.
         # Holds at most one task, which owns the etcd process. _lock serialises its replacement.
         self._activity = BackgroundTasks()
         self._lock = asyncio.Lock()
@@ -134,6 +142,8 @@ class EtcdGate:
 
     async def _run_unprompted(self) -> int:
         member = self._member
+        if self._has_failed:  # etcd panics if a successor with its identity has acknowledged entries that it lacks.
+            await self._check_for_successor()
         if await member.has_current_disk():
             needs_rejoin = (
                 self._has_failed

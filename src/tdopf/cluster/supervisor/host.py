@@ -6,6 +6,7 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -199,7 +200,7 @@ class Supervisor:
             stop_reasons |= {
                 name: text for name, text in self._get_token_problems().items() if name not in running_names
             }
-            if is_replaced := self._identity.is_replaced:
+            if is_replaced := self._identity.consume_conflict():
                 stop_reasons = {
                     node.name: self._describe_identity_problem(node) for node in config.get_host_nodes(self._host_name)
                 }
@@ -238,7 +239,7 @@ class Supervisor:
                 if node.role in REPLICA_ROLES:
                     await self._check_host_identity(node)
                 if node.role is Role.ETCD:
-                    await self._etcd_members.run_member(node, state)
+                    await self._etcd_members.run_member(node, state, partial(self._check_for_successor, node))
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))
             except Exception as error:
@@ -254,6 +255,11 @@ class Supervisor:
                 return
             await asyncio.sleep(_IDENTITY_RETRY_SECONDS)
         raise messages.ClusterError(self._describe_identity_problem(node))
+
+    async def _check_for_successor(self, node: NodeConfig) -> None:
+        await self._identity.check_address_from_peers()
+        if self._identity.is_replaced:
+            raise messages.ClusterError(self._describe_identity_problem(node))
 
     def _describe_identity_problem(self, node: NodeConfig) -> str:
         problem = (

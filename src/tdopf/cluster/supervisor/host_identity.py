@@ -26,10 +26,16 @@ class HostIdentity:
         self._tls_context = context.directory.create_tls_context(server_side=False)
         self._has_local_conflict = False  # Another supervisor was the last to answer this machine's probe.
         self._has_peer_conflict = False  # Likewise for the other hosts' probes.
+        self._has_unconsumed_conflict = False
 
     @property
     def is_replaced(self) -> bool:
-        return self._has_local_conflict or self._has_peer_conflict
+        return self._has_local_conflict or self._has_peer_conflict or self._has_unconsumed_conflict
+
+    def consume_conflict(self) -> bool:
+        """Return ``is_replaced``, which stays true from any conflict until this call."""
+        is_replaced, self._has_unconsumed_conflict = self.is_replaced, False
+        return is_replaced
 
     def get_handlers(self) -> Handlers:
         return {GET_INSTANCE_ID: lambda _: self._instance, PROBE_HOST: self._probe_host}
@@ -40,6 +46,7 @@ class HostIdentity:
         addresses = self._list_addresses(self._instance.host_name)
         if instances := await self._fetch_instance_ids(addresses, CONNECT_TIMEOUT_SECONDS + PROBE_TIMEOUT_SECONDS):
             self._has_local_conflict = instances != [self._instance]
+            self._has_unconsumed_conflict |= self._has_local_conflict
         return instances == [self._instance]
 
     async def check_address_from_peers(self) -> None:
@@ -52,6 +59,7 @@ class HostIdentity:
         replies = await self._context.rpc.gather_replies(list(peers), PROBE_HOST, request, _REQUEST_TIMEOUT_SECONDS)
         if instances := {each for reply in replies.values() for each in reply if each.host_name == host_name}:
             self._has_peer_conflict = instances != {self._instance}
+            self._has_unconsumed_conflict |= self._has_peer_conflict
 
     async def _probe_host(self, request: HostProbeRequest) -> list[InstanceId]:
         is_newer = request.revision > self._context.config.revision
