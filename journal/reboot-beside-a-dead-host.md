@@ -3,6 +3,8 @@
 **Found by** the design of [restarts with a majority](etcd-majority.md).
 
 **Symptom.** Host A is down and B reboots. B and C are a majority with intact disks, but the recovery waits for A or for `cluster resume`.
+An independent test of the cluster saw the same after a restart of `tdopf node` while A was cut off. The evidence for a resume is in the supervisor's
+memory, so that restart loses it as a reboot does, as in 09ab128.
 
 **Cause.** No write may be lost if one disk is an old image. These two histories leave B and C with the same disks, memory and messages:
 
@@ -22,7 +24,7 @@ step 3 avoids that, and there a majority with intact disks would stop, for a sin
 | C's supervisor vouches that its own log is current | It is current in both histories. The write never reached it |
 | B records a clean stop, on its disk or in C's memory | The image can be taken during such a stop. B would have to wait for C at every start |
 | Remove A from the membership while it is down | This refuses step 3, and A could not replace C even on the operator's word |
-| B's boot ID or uptime | Both histories end with a boot |
+| B's boot ID or uptime | Both histories end with a boot. Without one, a file system snapshot can be rolled back while the supervisor is stopped |
 
 It needs state that an image does not restore, such as a hardware counter, or more hosts: with five replicas, four resume by themselves.
 
