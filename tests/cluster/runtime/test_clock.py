@@ -348,10 +348,12 @@ def test_fast_minority_that_serves_alone_after_a_reboot_ends_no_batch_early():
         assert not is_past_deadline(batch)
 
 
-@mark_known_failure("a comparison without a peer's answer discards its lead, so a late case is published")
 def test_peer_lead_outlasts_a_missed_comparison():
     own, peer = (ClockSample(reading := create_reading(error), reading.earliest) for error in (-DAY, 0))
     state = ClockState(own.confirmed_offset, own.wall_offset, is_confirmed=True)
-    for samples in ({"a": peer, "b": own}, {"a": peer._replace(confirmed_offset=None), "b": own}):
+    for samples in ({"a": peer, "b": own}, {"a": peer._replace(confirmed_offset=None), "b": own}, {"b": own}):
         state = update_clock_state(state, samples, 3, has_etcd_majority=True)
         assert state.peer_lead_seconds > DAY - 1, samples
+    assert update_clock_state(state, {"a": own, "b": own}, 3).peer_lead_seconds < 1
+    storage_sample = own._replace(confirmed_offset=None)
+    assert update_clock_state(state, {"b": own, "c": storage_sample}, 3).peer_lead_seconds < 1

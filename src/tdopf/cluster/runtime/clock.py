@@ -56,7 +56,7 @@ class ClockState(msgspec.Struct, frozen=True):
     is_confirmed: bool  # A majority has agreed on ``offset``, now or earlier.
     host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
     known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
-    peer_lead_seconds: float = 0.0  # How far the latest time that an answering host remembers is ahead of ``offset``.
+    peer_lead_seconds: float = 0.0  # How far the peers' latest time was ahead of ``offset``, when any last answered.
     sent_at: float | None = None  # On the sender's monotonic clock. Directory version 3 does not send it.
     compared_at: float | None = None  # Likewise: when the comparison of the clocks began.
     corrections: tuple[ClockCorrection, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
@@ -140,7 +140,10 @@ def update_clock_state(
         earliest = max(earliest, min(readings).earliest)
     # Both clocks of a suspended host can stop, so a remembered time is never an upper bound.
     known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.latest)
-    peer_lead_seconds = bounds.clamp_time(max([offset, *confirmed_offsets])) - offset
+    latest_offset = max([offset, *confirmed_offsets])
+    if previous and previous.is_confirmed and len(confirmed_offsets) <= 1:  # No peer has given its time.
+        latest_offset = max(latest_offset, previous.offset + previous.peer_lead_seconds)
+    peer_lead_seconds = bounds.clamp_time(latest_offset) - offset
     state = ClockState(offset, bounds, bool(remembered), errors, known_bounds, peer_lead_seconds)
     return msgspec.structs.replace(state, is_confirmed=True) if state.has_agreement else state
 
