@@ -1,6 +1,6 @@
 # Independent audits under faults
 
-The promises below were listed, and a recorder and a checker were written, from the brief and `docs/` alone: without
+The promises below were listed, and a recorder and a checker were written, from the requirements and `docs/` alone: without
 the source, its tests or `testbed/history`. The source was read only afterwards, to fix what the checker reported.
 There were two audits; the [second](#second-audit) ended on e836083.
 
