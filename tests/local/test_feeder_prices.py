@@ -177,6 +177,20 @@ def test_line_rated_at_the_output_of_its_der_has_no_price(tmp_path):
     assert read_rows(files, "ders").price_per_mwh.isna().tolist() == [False, False, False, True]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the probe overestimates a price's interval")
+def test_voltage_limit_beside_a_line_rated_at_the_output_of_its_der_keeps_its_price(tmp_path):
+    study, scale = create_tie_study(tmp_path)
+    rating = {"feeder": "f", "element": "line.tie", "rating_scale": scale}
+    results = [
+        study.solve_case(rating, {"feeder": "f", "element": "bus.c", "voltage_min_pu": VOLTAGE_MIN_PU + step})
+        for step in (-1e-4, 0.0, 1e-4)
+    ]
+    saving, cost = np.diff([decode_summary(files)["objective"] for files in results])
+    assert saving == pytest.approx(cost, rel=0.01)
+    if np.isnan(read_rows(results[1], "limits").shadow_price["node.c.2"]):
+        pytest.fail("the price is null")
+
+
 @pytest.mark.parametrize("offset", [-5e-5, 5e-5])
 def test_line_rated_near_the_output_of_its_der_has_the_price_of_that_side(tmp_path, offset):
     study, scale = create_tie_study(tmp_path)

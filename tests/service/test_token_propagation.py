@@ -182,6 +182,15 @@ async def test_overlap_is_timed_only_by_a_confirmed_clock(cluster):
                     await request
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without an etcd member, only tokens.json is read")
+async def test_cluster_status_without_etcd_prints_no_revoked_token(cluster):
+    async with run_access_control(cluster, "first") as gateway:
+        await gateway.access.rotate_token("admin", generate_tokens().admin, overlap_seconds=0)
+    for name in cluster.get_node_names("etcd"):
+        cluster.stop_node(name)
+    assert cluster.get_status().token != cluster.tokens.admin
+
+
 async def test_outdated_token_file_revives_no_token(cluster):
     first, lost, edited, current = cluster.tokens.admin, *(generate_tokens().admin for _ in range(3))
     async with run_access_control(cluster, "edited") as gateway, run_access_control(cluster, "down"):

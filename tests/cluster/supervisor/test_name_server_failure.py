@@ -16,6 +16,7 @@ import pytest
 
 from testbed.deployment import start_deployment
 from testbed.network import create_network
+from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
 
@@ -70,12 +71,15 @@ def test_members_keep_running_without_the_first_name_server(tmp_path):
         assert not executor.submit(list_stopped_pids, tmp_path).result()
 
 
-def test_storage_node_restarts_without_the_first_name_server(tmp_path):
+@pytest.mark.parametrize(
+    "lookup_seconds", [2, pytest.param(6, marks=mark_known_failure("a connection's timeout includes its name lookup"))]
+)
+def test_storage_node_restarts_without_the_first_name_server(tmp_path, lookup_seconds):
     def check_restart(cluster):
-        process_count = len(cluster.get_host("c").list_processes())
         os.kill(cluster.storage_pid, 9)
         time.sleep(15)
-        assert len(cluster.get_host("c").list_processes()) >= process_count
+        with socket.socket() as connection:
+            assert connection.connect_ex(("10.77.0.3", cluster.config.get_node("storage-2").port)) == 0
 
     with ThreadPoolExecutor(1) as executor:
-        executor.submit(list_stopped_pids, tmp_path, check_restart, "options timeout:2\n").result()
+        executor.submit(list_stopped_pids, tmp_path, check_restart, f"options timeout:{lookup_seconds}\n").result()
