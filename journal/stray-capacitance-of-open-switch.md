@@ -11,6 +11,6 @@ was refused, as Cemig SLN04 was.
 it grounded the switch's conductors that nothing else touches; they are now eliminated by Kron reduction. The circuits of the
 fixtures and public feeders are unchanged. SLN04 itself was not available for a rerun.
 
-**Cost.** One more element for each such switch. A line with only some open conductors still loses their capacitance.
+**Cost.** One more element for each such switch. [Partly open switches](partly-open-switch.md) needed a second fix.
 
 **Test.** `test_unsupplied_conductor_beside_an_open_switch_has_the_voltage_of_the_engine`.

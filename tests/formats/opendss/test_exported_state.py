@@ -78,6 +78,17 @@ def test_unsupplied_conductor_beside_an_open_switch_has_the_voltage_of_the_engin
     assert SolvedModel(tmp_path, commands, forecast).compute_export_error() < 1e-6
 
 
+@pytest.mark.parametrize("conductors", [[3], [1, 3]])
+def test_unsupplied_conductor_beside_a_partly_open_switch_has_the_voltage_of_the_engine(tmp_path, conductors):
+    commands = (
+        "New Line.tap bus1=a bus2=b switch=yes normamps=10\nNew Line.span bus1=b bus2=c c1=10 c0=8 length=0.07\n"
+        "New Generator.c phases=1 bus1=c.2 kv=7.2 kw=200 minkvar=0 maxkvar=0\n"
+    )
+    solved = SolvedModel(tmp_path, commands + "\n".join(f"Open Line.tap 1 {index}" for index in conductors))
+    assert solved.solution.der_p_kw == pytest.approx([72], rel=0.06)  # The closed conductor keeps its rating.
+    assert solved.compute_export_error() < 1e-6
+
+
 def test_script_keeps_a_setpoint_above_the_present_bound(tmp_path):
     solved = SolvedModel(tmp_path, "New Generator.g bus1=a kv=12.47 kw=900 kva=1500")
     assert solved.solution.der_p_kw[0] > 800

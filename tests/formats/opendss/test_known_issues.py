@@ -75,12 +75,3 @@ def test_wye_load_whose_band_holds_its_floating_neutral_is_imported(tmp_path):
         "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=100\nNew Load.unit bus1=plant kv=0.48 kw=68 pf=0.95"
     )
     assert SolvedModel(tmp_path, commands, voltage_min_pu=0.85, voltage_max_pu=1.15).compute_export_error() < 1e-6
-
-
-@mark_open("the import omits the capacitance of a switch's open conductor")
-def test_unsupplied_conductor_beside_a_partly_open_switch_has_the_voltage_of_the_engine(tmp_path):
-    commands = (
-        "New Line.tap bus1=a bus2=b switch=yes\nOpen Line.tap 1 3\n"
-        "New Line.span bus1=b bus2=c c1=10 c0=8 length=0.07\nNew Load.c phases=1 bus1=c.2 kv=7.2 kw=10"
-    )
-    assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6

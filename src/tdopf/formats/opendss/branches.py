@@ -30,13 +30,12 @@ def _convert_admittances(primitives: Primitives, base_kv: FloatArray) -> Complex
 
 
 def keep_stray_admittances(primitives: Primitives, node_map: NodeMap, is_sensitive: BoolArray) -> Primitives:
-    """Connect each fully open element at the buses where it touches a node that ``is_sensitive`` marks.
+    """Connect each element's open conductors at the buses where one touches a node that ``is_sensitive`` marks.
 
     Only capacitance holds such a node's voltage, so that of an open switch matters.
     """
     node, element = node_map.index[primitives.stated_node], primitives.element
-    is_fully_open = np.bincount(element, ~primitives.is_open) == 0
-    is_candidate = is_fully_open[element] & (node != GROUND)
+    is_candidate = primitives.is_open & (node != GROUND)
     terminal = element.astype(np.int64) * len(is_sensitive) + node_map.nodes.bus_index[node]
     is_kept = is_candidate & np.isin(terminal, terminal[is_candidate & is_sensitive[node]])
     # A node that only such an element touches is not in node_map, and is left to eliminate_star_points.
