@@ -60,7 +60,7 @@ async def prepare_rejoin(
     members = await list_members(member.peers)
     voter_id = find_voter_id(members, member.config)
     log = await member.read_log() or LogState(None, 0)
-    statuses = await member.client.read_statuses(member.get_peers())
+    statuses = await _read_peer_statuses(member)
     comparison = await _compare_logs(member, log, config, rpc, statuses)
     defect = _find_defect(member, log, voter_id, comparison)
     if defect is None:
@@ -88,9 +88,13 @@ async def has_log_diverged(member: EtcdMember, config: ClusterConfig, rpc: RpcCl
     log = await member.read_log() or LogState(None, 0)
     if not member.get_peers():  # The only member moves without its data.
         return log.position is not None
+    return await _compare_logs(member, log, config, rpc, await _read_peer_statuses(member)) is _LogComparison.DIVERGED
+
+
+async def _read_peer_statuses(member: EtcdMember) -> dict[NodeConfig, MemberStatus]:
     if not (statuses := await member.client.read_statuses(member.get_peers())):
         raise EtcdError(f"no peer of {member.config.name} reports its status")
-    return await _compare_logs(member, log, config, rpc, statuses) is _LogComparison.DIVERGED
+    return statuses
 
 
 def _find_defect(member: EtcdMember, log: LogState, voter_id: int | None, comparison: _LogComparison) -> str | None:
@@ -115,7 +119,7 @@ async def _compare_logs(
     member: EtcdMember, log: LogState, config: ClusterConfig, rpc: RpcClient, statuses: dict[NodeConfig, MemberStatus]
 ) -> _LogComparison:
     """Compare the log with the cluster's, from the last entry that the member has committed or applied."""
-    if log.position is None or not statuses:
+    if log.position is None:
         return _LogComparison.UNKNOWN
     applied_index, last_index = read_applied_index(member.data_directory), log.position.log_index
     # A power loss can leave the database ahead of the log, with entries that the leader had committed.
