@@ -230,6 +230,21 @@ async def test_restoration_replaces_a_revoked_token_that_a_gateway_has_recorded(
         assert await get_statuses(gateway, tokens.read, cluster.tokens.read, cluster.tokens.submit) == [200, 401, 200]
 
 
+async def test_restoration_ends_the_overlap_of_a_revoked_token(cluster):
+    revoked, previous, current = cluster.tokens.admin, generate_tokens().admin, generate_tokens().admin
+    async with run_access_control(cluster, "first") as gateway:
+        for token in (previous, current):
+            await gateway.access.rotate_token("admin", token, overlap_seconds=3600)
+    async with run_access_control(cluster, "first", is_paused=True) as gateway, cluster.connect() as context:
+        assert await apply_revocations(context, await read_revocations(context.etcd)) == ()
+        await gateway.access.refresh_rotations()
+        assert await get_statuses(gateway, revoked, previous, current) == [200, 200, 200]
+        with disconnect_etcd(gateway):
+            assert await apply_revocations(context, {compute_token_digest(revoked): 0.0}) == ()
+            await asyncio.sleep(2)  # The evidence from etcd expires.
+            assert await get_statuses(gateway, revoked, previous, current) == [401, 200, 200]
+
+
 @pytest.mark.parametrize("is_interrupted", [False, True])
 async def test_paused_gateway_does_not_undo_the_revocations_in_a_new_etcd(cluster, is_interrupted):
     async def interrupt_after_write(conditions, *arguments, **options):

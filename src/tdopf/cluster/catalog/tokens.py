@@ -187,7 +187,7 @@ async def apply_revocations(
     """Replace each token in effect that ``revocations`` lists with a random one; return their scopes.
 
     One transaction changes every scope. A token that a rotation in this cluster has reinstated stays, unless its
-    scope is one of ``replaced_scopes``, whose tokens all end at once.
+    scope is one of ``replaced_scopes``, whose tokens all end at once. No overlap outlasts its time in ``revocations``.
     """
     new_tokens = asdict(generate_tokens())
     bounds, _ = await measure_time_bounds(context)
@@ -211,9 +211,12 @@ async def apply_revocations(
         revisions = {keys.TOKENS + scope: 0 for scope in new_tokens} | {item.key: item.mod_revision for item in items}
         await context.etcd.transact([Compare.mod_revision(*each) for each in revisions.items()], writes)
     scopes = tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)
+    overlap_scopes = tuple(
+        scope for scope in new_tokens if scope not in scopes and rotations[scope].expiry_times.keys() & revocations
+    )
     # The counters would confirm the earlier tokens to a gateway without etcd. The other gateways retry this.
     with suppress(StorageUnavailableError):
-        for scope in scopes:
+        for scope in scopes + overlap_scopes:
             await advance_counter(context.blobs, format_token_counter(scope), rotations[scope].generation)
     return scopes
 
@@ -228,8 +231,10 @@ def _revoke_digests(
 ) -> TokenRotation:
     rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
     is_revoked = is_replaced or (digest in revocations and digest not in current.retired_digests)
-    if current.token == new_token or not is_revoked:
-        return rotation
     generation = _compute_next_generation(current, now, counter)
+    if current.token == new_token or not is_revoked:
+        expiry_times = {each: min(time, revocations.get(each, time)) for each, time in current.expiry_times.items()}
+        is_unchanged = expiry_times == current.expiry_times
+        return rotation if is_unchanged else replace(rotation, generation=generation, expiry_times=expiry_times)
     expiry_times = {} if is_replaced else {digest: revocations[digest]}
     return TokenRotation(generation, current.file_token_digest, new_token, expiry_times, rotation.known_digests)
