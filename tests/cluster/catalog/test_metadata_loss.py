@@ -423,6 +423,17 @@ async def test_grid_serves_without_an_archive_that_lost_collections_have_deleted
     assert (await grid.submit_case(9, accept=grid.catalog.accept_study)).status == "queued"
 
 
+async def test_acknowledgement_fails_while_the_loss_of_the_archive_is_undecided(grid):
+    with patch.object(case_sweep, "RECENT_CASE_COUNT", 1):
+        await collect_garbage(grid.context, 0.0)
+    with (
+        patch.object(grid.context.blobs, "get", side_effect=StorageUnavailableError("storage-2 did not answer")),
+        pytest.raises(StorageUnavailableError, match="repeat the command once every storage node runs"),
+    ):
+        await grid.catalog.acknowledge_metadata_loss(grid.name)
+    assert await grid.catalog.list_cases(grid.name) == grid.cases[::-1]
+
+
 async def test_grid_that_lost_only_studies_serves_without_its_deleted_archive(grid):
     with patch.multiple(case_sweep, RECENT_CASE_COUNT=1, _MAX_PREDECESSOR_COUNT=1):
         await collect_garbage(grid.context, 0.0)

@@ -23,7 +23,7 @@ from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, KeyValue
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 
 T = TypeVar("T")
 
@@ -156,10 +156,14 @@ class CaseArchive:
         async def is_readable(ref: BlobRef) -> bool:
             try:
                 await self._blobs.get(ref)
-            except StorageError as error:
-                if isinstance(error, BlobNotFoundError):
-                    lost_blobs.add(ref)
+            except BlobNotFoundError:
+                lost_blobs.add(ref)
                 return False
+            except StorageError as error:
+                raise StorageUnavailableError(
+                    f"the loss is acknowledged, but the case archive of grid {grid} cannot be checked; "
+                    f"repeat the command once every storage node runs: {error}"
+                ) from error
             return True
 
         while (item := await read_checked_key(self._etcd, key)) and (index_ref := (root := decode_root(item)).index):
