@@ -20,7 +20,7 @@ from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.star_points import eliminate_star_points, find_star_points
-from tdopf.formats.opendss.switches import read_switch_states
+from tdopf.formats.opendss.switches import list_open_load_states, read_switch_states
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_default_bases, find_nodes_without_base, infer_voltage_bases
 from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU, PhaseGeometry
@@ -84,8 +84,10 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
     autotrans_taps = read_autotrans_taps(engine)
-    needs_switch_states = engine.singular_capacitor_names or not script.ends_in_snapshot_mode
-    switch_states = read_switch_states(engine) if needs_switch_states else ()
+    open_load_states = list_open_load_states(injections[0], status.open_names)
+    has_open_loads = open_load_states or engine.open_load_names
+    needs_switch_states = has_open_loads or engine.singular_capacitor_names or not script.ends_in_snapshot_mode
+    switch_states = read_switch_states(engine) + open_load_states if needs_switch_states else ()
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives(
         engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names

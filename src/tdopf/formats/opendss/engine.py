@@ -166,6 +166,7 @@ class Engine:
         self.tripped_capacitors: set[Handle] = set()  # See record_capacitor_trips in switches.py.
         self.singular_capacitor_names: set[str] = set()  # All that session.open_singular_capacitors has opened.
         self.singular_control_names: set[str] = set()  # Enabled during a Solve for which a capacitor was opened.
+        self.open_load_names: set[str] = set()  # All that open_loads.disable_open_loads has disabled.
 
     def __enter__(self) -> Self:
         return self

@@ -80,7 +80,6 @@ def _format_script(
         *(["init"] if circuit.capacitors or circuit.singular_capacitor_names else []),
         "! Forecast loads.",
         *load_commands,
-        *(f"edit {quote_text(name.decode())} enabled=no" for name in circuit.loads.name[circuit.loads.is_open]),
         *([CONSTANT_IMPEDANCE_LOADS] if set(circuit.loads.model.tolist()) == {2} else []),
         "! DER setpoints.",
         *_format_ders(circuit, conditions, solution),
@@ -99,6 +98,12 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
     """
     if not circuit.ends_in_snapshot_mode:
         yield "set mode=snapshot"  # Not for every model, because it also resets switches and protection.
+    open_load_names = {name.decode() for name in circuit.loads.name[circuit.loads.is_open]}  # See open_loads.py.
+    load_switches = [switch for switch in circuit.switch_states if switch.element.startswith("load.")]
+    open_load_names.update(switch.element for switch in load_switches if switch.open_phases)  # Also de-energised ones.
+    if open_load_names:
+        yield from (f"edit {quote_text(name)} enabled=no" for name in sorted(open_load_names))
+        yield "init"
     lacks_taps = circuit.autotrans_taps is None and np.strings.startswith(circuit.elements.name, b"autotrans.").any()
     if lacks_taps or any(item.other_taps is None and item.tap_min == item.tap_max for item in circuit.regulators):
         yield SOLVE_AS_WRITTEN  # Only the controls reproduce a tap that the stored model lacks.
@@ -117,6 +122,8 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
         terminal = f"{quote_text(switch.element)} {switch.terminal}"
         yield f"close {terminal}"
         yield from (f"open {terminal} {phase}" for phase in switch.open_phases)
+    if load_switches:  # A load may have been open until a control closed it in one of these solutions.
+        yield "init"
 
 
 def _format_devices(circuit: Circuit, device_setting: FloatArray) -> Iterator[str]:

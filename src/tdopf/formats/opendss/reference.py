@@ -9,6 +9,7 @@ from tdopf.formats.opendss.ders import DER_KINDS, INVERTER_GENERATOR_MODEL, find
 from tdopf.formats.opendss.devices import select_controlled
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
+from tdopf.formats.opendss.open_loads import list_open_loads
 from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import open_singular_capacitors, run_command
@@ -58,7 +59,11 @@ def solve_reference(engine: Engine, script: Script, source_scale: float = 1.0) -
     open_singular_capacitors(engine)
     closed_names = list_closed_generators(engine, script)
     reset_switch_flags(engine, closed_names)
+    open_load_names = set(list_open_loads(engine))
     has_settled = run_command(engine, SOLVE_AS_WRITTEN)
+    if open_load_names.difference(list_open_loads(engine)):  # A control closed a load that this solution excluded.
+        reset_switch_flags(engine, closed_names)
+        has_settled = run_command(engine, SOLVE_AS_WRITTEN)
     isolated_names = find_isolated_capacitors(engine, script, select_controlled(engine, "capacitor"))
     for name in isolated_names:  # Its CapControl may have closed the terminal that it shares with the open device.
         engine.run_command(f"open {quote_text(name)} 1")

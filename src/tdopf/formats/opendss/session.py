@@ -3,13 +3,14 @@
 import re
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import numpy as np
 
 from tdopf.formats.opendss.engine import Batch, Engine, EngineError
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
+from tdopf.formats.opendss.open_loads import disable_open_loads
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.switches import read_capacitor_states, record_capacitor_trips
 from tdopf.formats.opendss.syntax import quote_text
@@ -28,12 +29,13 @@ def run_command(engine: Engine, command: str) -> bool:
     stated_limits = list(_read_overwritable_limits(engine)) if _CONTROL_COMMAND.match(command) else []
     capacitor_states = read_capacitor_states(engine) if command.startswith("solve") else {}
     has_settled = True
-    try:
-        engine.run_command(command)
-    except EngineError as error:
-        if error.number != _CONTROL_ITERATIONS_EXCEEDED:
-            raise
-        has_settled = False
+    with disable_open_loads(engine) if command.startswith(("solve", "allocateloads")) else nullcontext():
+        try:
+            engine.run_command(command)
+        except EngineError as error:
+            if error.number != _CONTROL_ITERATIONS_EXCEEDED:
+                raise
+            has_settled = False
     if capacitor_states:
         record_capacitor_trips(engine, capacitor_states)
     for batch, name, values in stated_limits:

@@ -20,9 +20,10 @@ def _list_switches(engine: Engine) -> Iterator[tuple[Batch, Handle, int]]:
 def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
     """Return the state of each switched terminal of a network element, and of each singular capacitor.
 
-    A singular matrix can trip any protection, so then those of loads and inverters count too.
+    A singular matrix or an open load can trip any protection, so then those of loads and inverters count too.
     """
-    injection_classes = ("load", "pvsystem", "storage") if engine.singular_capacitor_names else ()
+    has_spurious_trips = engine.singular_capacitor_names or engine.open_load_names
+    injection_classes = ("load", "pvsystem", "storage") if has_spurious_trips else ()
     class_names = {
         handle: name for name in (*NETWORK_CLASSES, *injection_classes) for handle in engine.get_batch(name).handles
     }
@@ -38,6 +39,16 @@ def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
             open_phases = tuple(phase for phase in phases if is_terminal_open(handle, terminal, phase))
             states.append(SwitchState(element.get_names()[0], terminal, open_phases))
     return tuple(states)
+
+
+def list_open_load_states(loads: Batch, open_names: tuple[str, ...]) -> tuple[SwitchState, ...]:
+    """Return a state with every phase open for each of ``loads`` that is in ``open_names``."""
+    names = set(open_names)
+    return tuple(
+        SwitchState(name, 1, tuple(range(1, phase_count + 1)))
+        for name, phase_count in zip(loads.get_names(), loads.get_integers("phases").tolist(), strict=True)
+        if name in names
+    )
 
 
 def read_capacitor_states(engine: Engine) -> dict[Handle, tuple[bool, bool]]:
