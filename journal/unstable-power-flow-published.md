@@ -12,6 +12,6 @@
 
 **Cost.** One more factorization for a feeder with such a load. The solver is unchanged.
 
-**Open.** The case ends as `release check failed`: no other run or diagnosis follows. A lower root with every load above 0.85 pu is not detected.
+**Open.** The case ends as `release check failed`: no other run or diagnosis follows. A lower root with every load above 0.85 pu needed [a further fix](unstable-power-flow-within-limits.md).
 
 **Test.** `tests/solver/test_unstable_power_flow.py`.

@@ -1,4 +1,4 @@
-"""An overload must not leave later results on a feeder's unstable low-voltage power flow."""
+"""The release check refuses a feeder's unstable power flow, and no stable one."""
 
 import json
 from contextlib import nullcontext
@@ -6,9 +6,66 @@ from contextlib import nullcontext
 import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver
+from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import SolveError
-from tests.solver.test_verdict_causes import read_fixture
+from testbed.grids import write_grid_directory
+from tests.solver.test_load_below_its_edge import CASE
+from tests.solver.test_verdict_causes import read_fixture, solve_table
+from tests.support.known_failures import mark_known_failure
+
+FEEDER = """New Circuit.c basekv=12.47 mvasc3=1e4 mvasc1=1e4
+New Line.main bus1=sourcebus bus2=town r1=0.2 x1=2 r0=0.2 x0=2 c1=0 c0=0 length={length} normamps=2000
+{commands}
+Set VoltageBases=[12.47] MaxIterations=100
+CalcVoltageBases
+"""
+PV_SYSTEM = "New PVSystem.p bus1=town kv=12.47 kva=15000 pmpp=12000 irradiance=0.1"
+COMPENSATED_LOAD = """New Load.l bus1=town kv=12.47 kw=100 pf=1 vminpu=0.7 vmaxpu=2
+New Capacitor.c bus1=town kv=12.47 kvar=3000"""
+
+
+def create_grid(directory, length, commands):
+    (directory / "case.m").write_text(CASE.replace("2 1 10 0", "2 1 50 0"))
+    (directory / "f.dss").write_text(FEEDER.format(length=length, commands=commands))
+    write_grid_directory(directory, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 0.98}])
+    return read_grid_directory(directory, process_count=1)
+
+
+@pytest.mark.parametrize(
+    ("commands", "element", "p_mw"), [(PV_SYSTEM, "pvsystem.p", 8.2), (COMPENSATED_LOAD, "load.l", 5.6)]
+)
+def test_lower_branch_within_the_voltage_limits_is_refused(tmp_path, commands, element, p_mw):
+    with pytest.raises(VerificationError, match=f"{element}: voltage_stability"):
+        solve_table(create_grid(tmp_path, 10, commands), f"feeder,element,p_mw\nf,{element},{p_mw}\n")
+
+
+def test_upper_branch_near_the_loadability_limit_is_published(tmp_path):
+    assert solve_table(create_grid(tmp_path, 10, PV_SYSTEM), "feeder,element,p_mw\nf,pvsystem.p,7.2\n")
+
+
+@mark_known_failure("the run ends on the lower branch, and no other follows", VerificationError)
+def test_export_beyond_the_loadability_limit_is_curtailed(tmp_path):
+    grid = create_grid(tmp_path, 10, PV_SYSTEM)
+    for p_mw in (8, 8.2, 8.4):
+        assert solve_table(grid, f"feeder,element,p_mw\nf,pvsystem.p,{p_mw}\n")
+
+
+@pytest.mark.parametrize("rating", ["kv=12.47 kw=10", "kv=24.94 kw=40"])
+def test_singular_pivot_of_a_balanced_floating_neutral_is_no_instability(tmp_path, rating):
+    commands = f"New Load.l bus1=town.1.2.3.4 kv=12.47 kw=900 pf=0.95\nNew Load.z bus1=town model=2 {rating}"
+    grid = create_grid(tmp_path, 1, commands)
+    for percent in range(50, 130, 10):
+        assert solve_table(grid, f"feeder,element,scale\nf,load.l,{percent / 100}\n")
+
+
+def test_negative_pivot_at_a_series_resonance_is_no_instability(tmp_path):
+    commands = """New Capacitor.series bus1=town bus2=middle kv=12.47 kvar=77750
+        New Line.far bus1=middle bus2=end r1=0.001 x1=2 r0=0.001 x0=2 c1=0 c0=0 length=1
+        New Line.loop bus1=sourcebus bus2=end r1=0.2 x1=2 r0=0.2 x0=2 c1=0 c0=0 length=1
+        New Load.l bus1=middle kv=12.47 kw=900 pf=0.95"""
+    assert solve_table(create_grid(tmp_path, 1, commands), "feeder,element,scale\nf,load.l,1\n")
 
 
 def test_nominal_load_after_a_collapse_is_not_degraded():

@@ -83,7 +83,7 @@ def verify_feeder(
         _check_equations(findings, circuit, flow, base_mva)
         check_neutrals(findings, circuit, flow.neutral_admittance_pu, flow.port_mva)
         if not findings.violations:  # An inexact power flow or an unstable neutral can also cause a negative pivot.
-            check_voltage_stability(findings, circuit.loads, solution.voltage_pu, flow.pivot_margin_pu, flow.port_mva)
+            check_voltage_stability(findings, circuit, flow.unstable_port)
         check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)

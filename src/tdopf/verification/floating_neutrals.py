@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, IntegerArray
+from tdopf.model.arrays import ComplexArray, IntegerArray, NameArray
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.verification.findings import Findings
 from tdopf.verification.loads import compute_port_voltages
@@ -16,6 +16,11 @@ from tdopf.verification.loads import compute_port_voltages
 _TOLERANCE = 1e-3  # Of the admittance of the neutral's ports. With balanced constant power, both a and b are near 0.
 _ROUNDING_ADMITTANCE_PU = 1e-6  # Above the rounding error that a switch of 1e9 pu leaves in the Jacobian.
 _LISTED_NAME_COUNT = 5
+
+
+def list_port_owners(circuit: Circuit) -> NameArray:
+    """Return the element name of each port of the loads and then the DERs."""
+    return np.concatenate([each.name.repeat(np.diff(each.offset)) for each in (circuit.loads, circuit.ders)])
 
 
 def list_neutral_ports(circuit: Circuit) -> list[IntegerArray]:
@@ -51,7 +56,7 @@ def check_neutrals(findings: Findings, circuit: Circuit, admittances: ComplexArr
         size_mva = np.abs(port_mva[indices])
         is_saddle = abs(conjugate) - abs(direct) > compute_admittance_tolerance(port_mva[indices])
         if is_saddle:
-            owners = np.concatenate([each.name.repeat(np.diff(each.offset)) for each in (circuit.loads, circuit.ders)])
+            owners = list_port_owners(circuit)
             names = dict.fromkeys(name.decode() for name in owners[indices[np.argsort(-size_mva, kind="stable")]])
             detail = "its voltage is unstable; set conn=delta, or ground the neutral"
             findings.add_violation(", ".join(list(names)[:_LISTED_NAME_COUNT]), "floating_neutral", detail=detail)

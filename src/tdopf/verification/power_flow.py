@@ -19,8 +19,8 @@ from tdopf.verification.ders import POSITIVE_SEQUENCE, compute_der_port_kva, lis
 from tdopf.verification.floating_neutrals import compute_neutral_admittances
 from tdopf.verification.loads import compute_port_voltages, evaluate_loads
 from tdopf.verification.passive_network import PassiveNetwork, list_admittance_entries
-from tdopf.verification.sparse import SparsePattern, analyze_pattern, compute_pivot_margins, solve_sparse
-from tdopf.verification.voltage_stability import has_low_load_voltage
+from tdopf.verification.sparse import SparsePattern, analyze_pattern, solve_sparse, solve_with_pivot_margins
+from tdopf.verification.voltage_stability import UnstablePort, find_unstable_port, has_negative_pivot
 
 _EPSILON = np.spacing(1.0)
 
@@ -37,7 +37,7 @@ class PowerFlow:
     port_mva: ComplexArray  # Consumed by each port of the loads and then the DERs.
     is_near_jump: BoolArray  # Per load port; see PortLoads.jump.
     neutral_admittance_pu: ComplexArray  # See compute_neutral_admittances.
-    pivot_margin_pu: FloatArray  # Per node; see compute_pivot_margins. Empty unless has_low_load_voltage.
+    unstable_port: UnstablePort | None
 
 
 @compile_cached(nogil=True, error_model="numpy")
@@ -132,6 +132,18 @@ def _differentiate_balanced_currents(ders: Ders, voltage: ComplexArray, power: C
     return np.outer(by_real[(_list_balanced_entries(ders) != GROUND).all(axis=0)], [1, -1j])
 
 
+def _differentiate_currents(
+    circuit: Circuit, port: IndexArray, voltage: ComplexArray, power: ComplexArray, slope: ComplexArray
+) -> ComplexArray:
+    """Return the Jacobian's entries of the ports of the loads and then the DERs."""
+    uncoupled, first_der = _find_uncoupled_ports(circuit), len(circuit.loads.port)
+    derivatives = _differentiate_port_currents(port[uncoupled], voltage[uncoupled], power[uncoupled], slope[uncoupled])
+    if np.count_nonzero(circuit.ders.is_balanced):
+        coupled = _differentiate_balanced_currents(circuit.ders, voltage[first_der:], power[first_der:])
+        derivatives = np.vstack((derivatives, coupled))
+    return derivatives
+
+
 def analyze_jacobian(circuit: Circuit) -> SparsePattern:
     """Return the pattern of the power flow's Jacobian, which no forecast, setpoint or device setting changes."""
     port = np.concatenate((circuit.loads.port, circuit.ders.port))[_find_uncoupled_ports(circuit)]
@@ -170,16 +182,22 @@ def solve_power_flow(
     sides = _build_right_hand_sides(*terms)
 
     slope = np.concatenate((loads.slope, np.zeros(len(der_power), np.complex128)))
-    uncoupled = _find_uncoupled_ports(circuit)
-    derivatives = _differentiate_port_currents(
-        port[uncoupled], port_voltage[uncoupled], power[uncoupled], slope[uncoupled]
-    )
-    if np.count_nonzero(circuit.ders.is_balanced):
-        coupled = _differentiate_balanced_currents(circuit.ders, port_voltage[load_port_count:], der_power)
-        derivatives = np.vstack((derivatives, coupled))
-    jacobian = (pattern or analyze_jacobian(circuit), derivatives, network.list_admittances())
-    solve_jacobian = partial(solve_sparse, *jacobian)
-    steps = solve_jacobian(sides)
+    differentiate_currents = partial(_differentiate_currents, circuit, port, port_voltage, power)
+    pattern, admittances = pattern or analyze_jacobian(circuit), network.list_admittances()
+    jacobian = (pattern, differentiate_currents(slope), admittances)
+    steps, pivot_margin_pu = solve_with_pivot_margins(*jacobian, sides)
+
+    def solve_sensitivity(port_slope: ComplexArray) -> tuple[ComplexArray, FloatArray]:
+        inflow = np.zeros_like(sides)
+        np.subtract.at(inflow[0], network.terminal_node, network.compute_currents(0 * voltage, source_voltage))
+        derivatives, margins = solve_with_pivot_margins(
+            pattern, differentiate_currents(port_slope), admittances, inflow
+        )
+        return compute_port_voltages(port, derivatives[0]), margins
+
+    unstable_port = None
+    if has_negative_pivot(pivot_margin_pu, power):
+        unstable_port = find_unstable_port(circuit, port_voltage, power, slope, solve_sensitivity)
 
     correction = steps[0]
     current_change = network.compute_currents(correction, 0.0)
@@ -188,7 +206,6 @@ def solve_power_flow(
     )
     current += current_change
     draw = -complex(np.vdot(current[-len(source_voltage) :], source_voltage))
-    has_low_voltage = has_low_load_voltage(circuit.loads, port_voltage[:load_port_count])
     return PowerFlow(
         correction_pu=correction,
         voltage_error_pu=error,
@@ -198,6 +215,6 @@ def solve_power_flow(
         draw_mva=draw,
         port_mva=power,
         is_near_jump=loads.jump != 0,
-        neutral_admittance_pu=compute_neutral_admittances(circuit, solve_jacobian),
-        pivot_margin_pu=compute_pivot_margins(*jacobian) if has_low_voltage else np.empty(0),
+        neutral_admittance_pu=compute_neutral_admittances(circuit, partial(solve_sparse, *jacobian)),
+        unstable_port=unstable_port,
     )

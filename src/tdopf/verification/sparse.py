@@ -234,13 +234,14 @@ def solve_sparse(
     return _solve_with_pivots(pattern, coefficients, factors, right_hand_sides)[0]
 
 
-def compute_pivot_margins(pattern: SparsePattern, coefficients: ComplexArray, factors: ComplexArray) -> FloatArray:
-    """Return the smaller singular value of each unknown's pivot in ``solve_sparse``, signed as its determinant."""
-    right_hand_sides = np.zeros((2, len(pattern.position)), np.complex128)
-    by_real, by_imaginary = _solve_with_pivots(pattern, coefficients, factors, right_hand_sides)[1][pattern.position].T
+def solve_with_pivot_margins(
+    pattern: SparsePattern, coefficients: ComplexArray, factors: ComplexArray, right_hand_sides: ComplexArray
+) -> tuple[ComplexArray, FloatArray]:
+    """Return the result of ``solve_sparse``, and each pivot's smaller singular value, signed as its determinant."""
+    solutions, inverted_pivots = _solve_with_pivots(pattern, coefficients, factors, right_hand_sides)
+    by_real, by_imaginary = inverted_pivots.T
     direct, conjugate = np.abs(by_real - 1j * by_imaginary), np.abs(by_real + 1j * by_imaginary)
-    margins: FloatArray = np.copysign(2 / (direct + conjugate), direct - conjugate)
-    return margins
+    return solutions, np.copysign(2 / (direct + conjugate), direct - conjugate)
 
 
 def _solve_with_pivots(
