@@ -53,6 +53,15 @@ def test_export_replaces_another_results_files_and_nothing_else(cluster, client,
     assert list_file_names(directory) == {"dc_lines.csv", "buses.csv", "radial.dss"}
 
 
+def test_feeders_with_long_encoded_names_get_separate_scripts(cluster, client, tmp_path):
+    rows = [FEEDER_ROWS[0] | {"feeder": name} for name in ("ж" * 99 + "1", "ж" * 99 + "2", "ж" * 41 + "12345")]
+    client.add_grid(write_grid(tmp_path, "long-names", rows))
+    publish_forecast(client, "long-names", 0)
+    run_tdopf("export", "opendss", "long-names", "--output", tmp_path / "scripts", cluster=cluster)
+    assert len(names := list_file_names(tmp_path / "scripts")) == 3
+    assert f"{'%D0%B6' * 41}12345.dss" in names
+
+
 def test_local_solve_replaces_another_results_tables(tmp_path):
     (tmp_path / "forecast.csv").write_bytes(INFEASIBLE_FORECAST)
     grid, directory = write_grid(tmp_path, "local", emergency_limits=LIMITS), tmp_path / "csv"

@@ -13,6 +13,8 @@ from tdopf.cli.terminal import show_progress
 if TYPE_CHECKING:
     from tdopf.client import Client
 
+_FILE_NAME_LIMIT = 255  # In bytes.
+
 _output_file_option = click.option(
     "--output", "output_path", type=click.Path(dir_okay=False, path_type=Path), required=True, help="The file to write."
 )
@@ -57,7 +59,6 @@ def export_opendss(
     client: "Client", grid: str, time: str, feeders: tuple[str, ...], output_directory: Path, as_json: bool
 ) -> None:
     """Write FEEDER.dss, which reproduces the result when OpenDSS runs it after the feeder's own model."""
-    from tdopf.api.gateways import quote_segment
     from tdopf.filesystem.export_directory import write_export
 
     result = client.get_result(grid, time)
@@ -65,9 +66,22 @@ def export_opendss(
     files = {}
     with show_progress("Exporting") as report_progress:
         for index, script in enumerate(result.export_opendss_scripts(names)):
-            files[f"{quote_segment(names[index].lower())}.dss"] = [script.encode(errors="surrogateescape")]
+            files[_format_script_name(names[index])] = [script.encode(errors="surrogateescape")]
             report_progress(index + 1, len(names))
     _report_files(write_export(output_directory, "opendss", result.summary.digest, files), as_json)
+
+
+def _format_script_name(feeder: str) -> str:
+    """Return the percent-encoded file name. One that is too long is truncated, and gets a digest of ``feeder``."""
+    import hashlib
+
+    from tdopf.api.gateways import quote_segment
+
+    stem = quote_segment(feeder.lower())
+    if len(name := f"{stem}.dss") <= _FILE_NAME_LIMIT:
+        return name
+    suffix = f"-{hashlib.sha256(stem.encode()).hexdigest()[:16]}.dss"
+    return stem[: _FILE_NAME_LIMIT - len(suffix)] + suffix
 
 
 @command.command("forecast")
