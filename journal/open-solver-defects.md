@@ -19,7 +19,7 @@ the iteration, which must be compared at full scale first. The reruns used 09ab1
 
 ## Reproduced
 
-Each has a strict expected failure in `tests/solver/test_known_*.py`.
+Each has a strict expected failure, in `tests/solver/test_known_*.py` unless its row names another file.
 
 | Defect | What the reproduction showed |
 |---|---|
@@ -28,6 +28,13 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 | A rated branch of 1e-8 pu or less | [Mostly fixed](rated-bus-tie.md) |
 | A feeder without a power flow, with emergency limits | [Mostly fixed](collapsed-feeder-without-verdict.md) |
 | An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept. A discount of the emergency tier that is up to 128 times smaller changes nothing |
+| A load without a power flow on either side of its jump | At a fixed bus voltage, the case fails the release check instead of getting a verdict |
+| A run that ends at an [unstable power flow](unstable-power-flow-within-limits.md) | The same, for a load beside a large capacitor. At a collapse, the branch that a run reaches changes with 0.1% of the load, so that input has no test |
+| A capability curve with a notch | The result costs 23% to 31% more than the dispatch beyond the notch, in 12 of 12 variants |
+| A spent search budget | 5 of 36 warm results cost more than holding all devices, by up to 1.6e-5 of the total |
+| A deficit that only feeders' excesses remove | A feeder of 3 to 10 kW that alone must relieve a branch of 10 MW does not converge. An independent test also lost 9 of 585 deficits of up to 100 kW, some within the emergency limits; 09ab128 lost 78. In the one that was traced, `rescaled_retry` fails too, and six neighbouring inputs are published, one of them 20 W away |
+| A night with a reactive surplus and ramp limits | Two buses show it, in `tests/solver/test_surplus_with_ramps.py`. Each verdict is true, so a fix needs later intervals' forecasts |
+| `generate --transmission` drops a load range | Only with an injected failure of one warm solve, in `tests/synthetic/test_feasibility.py` |
 
 ## Without a small reproduction
 

@@ -8,6 +8,7 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.element_index import index_grid
+from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.synthetic.feeder_plan import plan_feeders
 from testbed.degraded_optimality import _price_solution
 from testbed.discrete_controls import enable_discrete_controls
@@ -42,16 +43,20 @@ def test_der_does_not_run_if_the_overload_that_it_prevents_is_cheaper(tmp_path):
     assert max(compute_cost_with_excesses(grid, table.format(offer)) for offer in (80, 90, 100, 110)) <= idle_cost + 0.1
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_moves_of_many_feeders_never_cost_more_than_holding(tmp_path, seed):
-    grid = create_device_grid(tmp_path, seed)
+def assert_moves_cost_no_more_than_holding(directory, seed, options):
+    grid = create_device_grid(directory, seed)
     held_grid = enable_discrete_controls(grid, max_tap_moves=0, max_capacitor_moves=0)
-    with LocalSolver(grid, 1) as solver, LocalSolver(held_grid, 1) as held_solver:
-        solver.solve_forecast(create_forecast(tmp_path, grid, 99))
+    with LocalSolver(grid, 1, options=options) as solver, LocalSolver(held_grid, 1) as held_solver:
+        solver.solve_forecast(create_forecast(directory, grid, 99))
         for index in range(100, 112):
-            forecast, held_solver.initial_state = create_forecast(tmp_path, grid, index), solver.initial_state
+            forecast, held_solver.initial_state = create_forecast(directory, grid, index), solver.initial_state
             cost, held_cost = (compute_total_cost(each.solve_forecast(forecast)) for each in (solver, held_solver))
             assert cost <= (1 + 1e-6) * held_cost
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_moves_of_many_feeders_never_cost_more_than_holding(tmp_path, seed):
+    assert_moves_cost_no_more_than_holding(tmp_path, seed, DEFAULT_OPTIONS)
 
 
 def test_no_device_moves_after_the_second_submission_of_a_forecast(tmp_path):

@@ -2,7 +2,10 @@
 
 from contextlib import suppress
 
+from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tests.solver import test_load_jumps, test_unstable_power_flow
+from tests.solver.test_degraded_results import create_congested_grid
 from tests.solver.test_excess_prices import create_grid, solve_table
 from tests.support.known_failures import mark_known_failure
 
@@ -13,3 +16,27 @@ def test_gross_overload_with_a_jump_at_vlowpu_has_an_outcome_with_emergency_limi
     for scale in (16, 20):
         with suppress(InfeasibleError):
             solve_table(grid, f"feeder,element,scale\nf1,load.town,{scale}\n")
+
+
+@mark_known_failure("no diagnosis follows a rejected confinement of loads", VerificationError)
+def test_load_without_a_power_flow_on_either_side_of_its_jump_has_an_outcome(tmp_path):
+    grid = test_load_jumps.create_grid(tmp_path, (1.001, 1.001), 30)
+    for scale in (1, 0.999, 1.001):
+        with suppress(InfeasibleError):
+            solve_table(grid, f"feeder,element,scale\nf,load.town,{scale}\n")
+
+
+@mark_known_failure("no diagnosis follows a run that ends at an unstable power flow", VerificationError)
+def test_limits_that_only_an_unstable_power_flow_meets_have_an_outcome(tmp_path):
+    grid = test_unstable_power_flow.create_grid(tmp_path, 10, test_unstable_power_flow.COMPENSATED_LOAD)
+    for p_mw in (5.4, 5.6, 5.8):
+        with suppress(InfeasibleError):
+            solve_table(grid, f"feeder,element,p_mw\nf,load.l,{p_mw}\n")
+
+
+@mark_known_failure("no cost weight suits the prices of so small a feeder's excess", ConvergenceError)
+def test_deficit_that_a_small_feeder_removes_beyond_its_emergency_limits_has_a_result(tmp_path):
+    for load_kw in (3, 5, 7, 10):
+        for voltage_pu in (0.8, 0.85):
+            grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)
+            assert solve_table(grid, "feeder,element,scale\nf,load.end,1\n")
