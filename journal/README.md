@@ -304,10 +304,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 ### Found in the fixes
 
 [acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
+[acknowledgement-skips-archive](acknowledgement-skips-archive.md),
 [address-change-breaks-quorum](address-change-breaks-quorum.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
 [available-power-raises-minimum](available-power-raises-minimum.md),
+[band-search-exceeds-budget](band-search-exceeds-budget.md),
 [band-search-omitted](band-search-omitted.md),
 [batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
@@ -332,6 +334,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [circulating-flow-understated](circulating-flow-understated.md),
 [clock-jump-of-a-peer-sets-stale](clock-jump-of-a-peer-sets-stale.md),
 [cluster-up-resets-gateway-hostname](cluster-up-resets-gateway-hostname.md),
+[collapse-with-delta-load](collapse-with-delta-load.md),
 [collapsed-feeder-without-verdict](collapsed-feeder-without-verdict.md),
 [collected-report-is-committed](collected-report-is-committed.md),
 [collection-after-a-restoration](collection-after-a-restoration.md),
@@ -364,6 +367,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [excess-called-infeasible](excess-called-infeasible.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
+[export-long-feeder-name](export-long-feeder-name.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
 [failed-disk-gives-500](failed-disk-gives-500.md),
 [feeder-distorts-deficits](feeder-distorts-deficits.md),
@@ -378,6 +382,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [forecast-leaves-capability-curve](forecast-leaves-capability-curve.md),
 [forecast-published-after-a-suspension](forecast-published-after-a-suspension.md),
 [former-machine-keeps-running](former-machine-keeps-running.md),
+[former-machine-restarts-etcd](former-machine-restarts-etcd.md),
 [full-disk-keeps-old-configuration](full-disk-keeps-old-configuration.md),
 [full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
 [full-disks-fail-studies](full-disks-fail-studies.md),
@@ -436,8 +441,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [omitted-causes](omitted-causes.md),
 [only-reachable-member-is-corrupt](only-reachable-member-is-corrupt.md),
 [open-delta-false-infeasible](open-delta-false-infeasible.md),
+[open-load-uninitialized-currents](open-load-uninitialized-currents.md),
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
+[partly-open-switch](partly-open-switch.md),
 [paused-child-processes](paused-child-processes.md),
 [paused-leader-publishes-late](paused-leader-publishes-late.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
@@ -464,6 +471,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [rescaled-run-lost-cases](rescaled-run-lost-cases.md),
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
 [restoration-onto-full-disks](restoration-onto-full-disks.md),
+[restore-keeps-revoked-overlap](restore-keeps-revoked-overlap.md),
 [restore-uses-other-configuration](restore-uses-other-configuration.md),
 [results-dearer-than-documented](results-dearer-than-documented.md),
 [resumed-gateway-hides-stale](resumed-gateway-hides-stale.md),
@@ -478,12 +486,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [second-port-change-refuses-forecasts](second-port-change-refuses-forecasts.md),
 [shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
+[singular-pivot-refuses-result](singular-pivot-refuses-result.md),
 [slow-lookup-blocks-restart](slow-lookup-blocks-restart.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
 [stable-wye-load-refused](stable-wye-load-refused.md),
 [status-ignores-silent-supervisor](status-ignores-silent-supervisor.md),
 [status-prints-revoked-token](status-prints-revoked-token.md),
+[status-timeout-replaces-log](status-timeout-replaces-log.md),
 [steady-download-disconnected](steady-download-disconnected.md),
 [stopped-cluster-accepts-every-move](stopped-cluster-accepts-every-move.md),
 [storage-leads-without-a-change](storage-leads-without-a-change.md),
@@ -513,11 +523,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [unnamed-column-ignored](unnamed-column-ignored.md),
 [unreachable-hosts-admit-saved-token](unreachable-hosts-admit-saved-token.md),
 [unstable-power-flow-published](unstable-power-flow-published.md),
+[unstable-power-flow-within-limits](unstable-power-flow-within-limits.md),
 [upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),
 [upgrade-changes-saved-export](upgrade-changes-saved-export.md),
 [upgrade-ignores-new-fixed-tap](upgrade-ignores-new-fixed-tap.md),
 [upgrade-refuses-right-model](upgrade-refuses-right-model.md),
 [upgraded-gateway-accepts-revoked-token](upgraded-gateway-accepts-revoked-token.md),
+[var-threshold-transmission-verdict](var-threshold-transmission-verdict.md),
 [verdict-ignores-unsearched-choices](verdict-ignores-unsearched-choices.md),
 [verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
 [violations-list-met-limits](violations-list-met-limits.md),

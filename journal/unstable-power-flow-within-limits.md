@@ -10,7 +10,7 @@ So was a load of 5.6 MW beside a capacitor of 3 Mvar. The engine reproduces no s
 **Fix.** The pivots of every feeder are examined; the check's Newton step has them already. A negative one counts if a load is below 0.85 pu, or if 1% more
 voltage at the source lowers that of a load or DER or raises it by over 2%.
 
-**Check.** Of 600 random feeders, a third were near their loadability limit, and the others had floating neutrals, ungrounded secondaries or series capacitors.
+**Check.** Of 583 random feeders, about a third were near their loadability limit, and the others had floating neutrals, ungrounded secondaries or series capacitors.
 Four results are newly refused, and the engine reproduced none of them. Every result that it reproduced is still published.
 
 | Rejected | Why |
