@@ -9,6 +9,9 @@ and `cluster restore`, that token stayed valid for a day, and deleted the restor
 
 **Fix.** Each overlap ends no later than in the snapshot. The record gets a new generation, so that a gateway without etcd learns of it from the storage nodes.
 
+An independent test of that fix found that a second backup and restoration ended a valid overlap. The first had retired the digest in every scope, and the backup
+took its expiry time from the last scope. It now takes it from the scope that has the overlap.
+
 **Cost.** A revoked token that was reinstated after the backup, and then rotated again, loses its overlap in a restoration.
 
 **Test.** `test_restoration_ends_the_overlap_of_a_revoked_token` in `tests/service/test_token_propagation.py`.

@@ -236,7 +236,8 @@ async def test_restoration_ends_the_overlap_of_a_revoked_token(cluster):
         for token in (previous, current):
             await gateway.access.rotate_token("admin", token, overlap_seconds=3600)
     async with run_access_control(cluster, "first", is_paused=True) as gateway, cluster.connect() as context:
-        assert await apply_revocations(context, await read_revocations(context.etcd)) == ()
+        for _ in range(2):  # The first restoration retires each digest in every scope.
+            assert await apply_revocations(context, await read_revocations(context.etcd)) == ()
         await gateway.access.refresh_rotations()
         assert await get_statuses(gateway, revoked, previous, current) == [200, 200, 200]
         with disconnect_etcd(gateway):

@@ -174,8 +174,10 @@ async def read_current_tokens(context: ClusterContext) -> Tokens:
 async def read_revocations(etcd: EtcdClient) -> dict[str, float]:
     """Return when each replaced token expires, by its digest. This reveals no token."""
     rotations = decode_rotations(await read_checked_prefix(etcd, keys.TOKENS))
+    # A restoration retires each digest in every scope, of which only one has its overlap.
+    expiry_times = {digest: time for each in rotations.values() for digest, time in each.expiry_times.items()}
     return {
-        digest: rotation.expiry_times.get(digest, 0.0)
+        digest: expiry_times.get(digest, 0.0)
         for rotation in rotations.values()
         for digest in rotation.known_digests - {compute_token_digest(rotation.token)}
     }
