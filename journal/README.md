@@ -467,6 +467,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
 [repeated-addition-adds-second-group](repeated-addition-adds-second-group.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
+[replay-does-not-converge](replay-does-not-converge.md),
 [rescaled-run-held-by-windows](rescaled-run-held-by-windows.md),
 [rescaled-run-lost-cases](rescaled-run-lost-cases.md),
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
