@@ -222,10 +222,16 @@ async def wait_for_repair_from(cluster, context, name):
         await wait_for_replication(cluster, data)
 
 
+async def sweep_without_replica(cluster, context, name):
+    """A repair pass that saw a blob in transit fetches it 0.5 s later, so it must end before a sweep with no grace."""
+    await wait_for_repair_from(cluster, context, name)
+    await asyncio.to_thread(cluster.stop_node, name)
+    await sweep_everything(context)
+
+
 async def test_repair_does_not_undo_a_collection_that_one_replica_missed(cluster, context):
     data, ref = await put_everywhere(cluster, context, 100)
-    await asyncio.to_thread(cluster.stop_node, "storage-2")
-    await sweep_everything(context)
+    await sweep_without_replica(cluster, context, "storage-2")
     await asyncio.to_thread(cluster.stop_node, "storage-0")
     for name in ("storage-0", "storage-2"):
         await asyncio.to_thread(cluster.start_node, name)
@@ -342,8 +348,7 @@ async def test_replica_from_a_disk_image_is_not_ready_beside_a_lagging_peer(clus
 
 async def test_restart_of_a_peer_does_not_undo_a_collection_that_one_replica_missed(cluster, context):
     data, _ = await put_everywhere(cluster, context, 100)
-    await asyncio.to_thread(cluster.stop_node, "storage-2")
-    await sweep_everything(context)
+    await sweep_without_replica(cluster, context, "storage-2")
     await asyncio.to_thread(cluster.start_node, "storage-2")
     await asyncio.to_thread(cluster.stop_node, "storage-0")
     for marker in (os.urandom(100) for _ in range(2)):
