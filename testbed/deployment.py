@@ -10,8 +10,9 @@ from tdopf.cluster.config import layout
 from tdopf.cluster.config.provisioning import initialize_deployment
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.supervisor.daemon import spawn_supervisor
+from tdopf.cluster.supervisor.messages import GET_PROCESSES
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
-from testbed.cluster import RunningCluster
+from testbed.cluster import RunningCluster, wait_until
 
 
 class RunningDeployment(RunningCluster):
@@ -27,6 +28,15 @@ class RunningDeployment(RunningCluster):
     def start_host(self, name):
         with self.network.enter_namespace(name) if self.network else nullcontext():
             spawn_supervisor(self.get_host(name).directory, stop_with_caller=True)
+
+    def wait_for_supervisors(self):
+        """``wait_until_ready`` does not wait for a host without nodes."""
+
+        async def count_replies(context):
+            return len(await context.rpc.gather_replies(addresses, GET_PROCESSES, None, timeout=60))
+
+        addresses = [host.address for host in self.config.hosts]
+        wait_until(lambda: self.run(count_replies) == len(addresses))
 
     @contextmanager
     def isolate_host(self, name):
@@ -68,6 +78,7 @@ def start_deployment(
         for name in host_names:
             deployment.start_host(name)
         deployment.wait_until_ready(timeout=900)
+        deployment.wait_for_supervisors()
         yield deployment
     finally:
         deployment.destroy()
