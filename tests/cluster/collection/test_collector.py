@@ -31,6 +31,7 @@ from tdopf.cluster.storage.messages import (
     SweepRequest,
     get_bucket,
 )
+from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from testbed.cluster import wait_until_async
 from testbed.stored_blobs import flip_bit
 from tests.cluster.catalog.test_catalog import publish_history, use_small_archive_pages
@@ -42,19 +43,38 @@ def list_copies(cluster, ref):
     return [copy for name in cluster.get_node_names("storage") if (copy := cluster.get_blob_copy(name, ref)).exists()]
 
 
+async def call_storage_nodes(cluster, context, method, request):
+    nodes = cluster.config.get_nodes(Role.STORAGE)
+    return await asyncio.gather(*(context.rpc.call(node.address, method, request, timeout=60) for node in nodes))
+
+
+async def count_indexed_copies(cluster, context, ref):
+    listings = await call_storage_nodes(cluster, context, LIST_BUCKET, get_bucket(ref.digest))
+    return sum(ref in listing for listing in listings)
+
+
 async def wait_for_copies(cluster, ref):
-    await wait_until_async(lambda: len(list_copies(cluster, ref)) == 3)
+    """A copy is in its segment file before its fsync, but a sweep deletes only those that are indexed, after it."""
+
+    async def is_replicated():
+        return await count_indexed_copies(cluster, context, ref) == len(list_copies(cluster, ref)) == 3
+
+    async with cluster.connect() as context:
+        await wait_until_async(is_replicated)
     return list_copies(cluster, ref)
 
 
 async def lose_blob(cluster, context, ref):
-    """Delete every copy of ``ref``, and nothing else."""
+    """Delete every copy of ``ref``, and nothing else. Repairs are paused, since they would restore the first copy."""
     await wait_for_copies(cluster, ref)
+    await call_storage_nodes(cluster, context, PAUSE_BACKGROUND_WORK, 60.0)
     bucket = get_bucket(ref.digest)
     for node in cluster.config.get_nodes(Role.STORAGE):
         call = partial(context.rpc.call, node.address, timeout=60)
         others = {other.digest for other in await call(LIST_BUCKET, bucket) if other != ref}
         await call(SWEEP_BUCKET, SweepRequest(bucket, others, await call(READ_CLOCK, None)))
+    await call_storage_nodes(cluster, context, PAUSE_BACKGROUND_WORK, 0.0)
+    assert await count_indexed_copies(cluster, context, ref) == 0
 
 
 def damage_member(monkeypatch, member, rewrite_value):
