@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -27,6 +27,8 @@ from tdopf.solver.transmission.report import list_violated_limits
 from tdopf.solver.transmission.start import compute_reactive_peak_dispatch, mirror_dispatch
 
 _QUOTED_COUNT = 3
+T = TypeVar("T")
+
 _SEARCH_ATTEMPT_LIMIT = 2
 _AREA_LIMIT = 4  # Of the areas whose flows are reversed one after another.
 _FURTHER_SEARCH_LIMIT = 3  # Each finds causes that are at least ten times smaller than the last one's.
@@ -204,7 +206,7 @@ def complete_verdict(
     has_violated_feeders = verdict.certificate.feeder_penalties.max(initial=0.0) > verdict.certificate.barrier_penalty
     involves_feeders = has_violated_feeders if has_priced_limits else verdict.joint_error or any(error.violations)
     if is_violated and involves_feeders and not verdict.ignores_feeder_limits:
-        with suppress(ConvergenceError, FeederStateLostError):
+        with suppress(ConvergenceError):
             if own_verdict := diagnose_case(iterate, observe, verdict.dispatch, ignores_feeder_limits=True):
                 own_error = complete_verdict(iterate, observe, own_verdict, has_priced_limits=has_priced_limits)
                 if isinstance(own_error, InfeasibleError) and (limits := own_error.violations.get("")):
@@ -244,7 +246,7 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
         if fraction * share * first.balance_penalty >= first.limit_penalty:
             break
         ratio = fraction**2 * share * first.balance_penalty / first.limit_penalty
-        with suppress(ConvergenceError, FeederStateLostError):
+        with suppress(ConvergenceError):
             second = _find_certificate(
                 iterate, observe, verdict.dispatch, None, ratio, ignores_feeder_limits=verdict.ignores_feeder_limits
             )
@@ -272,7 +274,7 @@ def add_independent_causes(
     ignores_feeder_limits = verdict.ignores_feeder_limits or len(error.violations) > 1
     network, options, latest = iterate.problem.network, iterate.problem.options, error.violations[""]
     limits, is_listed = latest, np.zeros_like(verdict.imbalances, bool)
-    with suppress(ConvergenceError, FeederStateLostError):
+    with suppress(ConvergenceError):
         for _ in range(_FURTHER_SEARCH_LIMIT):
             # The margin keeps the search away from the edge of feasibility.
             relief = (1 + options.significant_error_fraction) * _tabulate_imbalances(network, latest)
@@ -331,10 +333,15 @@ def is_feasible(
         MasterProblem(network, options), Attachment(network, feeder_names, feeder_bus_numbers), pool
     )
     with suppress(ConvergenceError):
-        while True:
-            with suppress(FeederStateLostError):
-                return diagnose_case(iterate) is None
+        return repeat_after_state_loss(partial(diagnose_case, iterate)) is None
     return False
+
+
+def repeat_after_state_loss(search: Callable[[], T]) -> T:
+    """Return the outcome of ``search``, which begins with a START. The pool limits the number of losses."""
+    while True:
+        with suppress(FeederStateLostError):
+            return search()
 
 
 def _balance_gradients(iterate: CoupledIterate) -> FloatArray:
