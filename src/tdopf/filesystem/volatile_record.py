@@ -32,5 +32,8 @@ class VolatileRecord:
             if entry.name != checksum.hex():
                 entry.unlink(missing_ok=True)
 
+    def remove_checksums(self) -> None:
+        self.remove_other_checksums(b"")
+
     def _list_entries(self) -> list[Path]:
         return list(self.directory.iterdir()) if is_private_directory(self.directory) else []

@@ -9,7 +9,9 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from tdopf.cluster.storage.messages import READ_VERIFIED_MARKS
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS
+from tdopf.cluster.transport.method import RemoteError, RpcError
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
 from testbed.network import create_network
@@ -107,6 +109,41 @@ def test_former_machine_that_regains_the_address_does_not_resume_its_old_log(clu
     cluster.start_host("a")
     cluster.wait_until_ready()
     assert get_value(cluster) == b"saved"
+
+
+@pytest.mark.parametrize(
+    "is_detected", [True, pytest.param(False, marks=mark_known_failure("it looks like any restart of a supervisor"))]
+)
+def test_former_machine_that_regains_the_address_confirms_no_outdated_marks(cluster, is_detected):
+    def get_mark_state(node_name):
+        """Return "verified" for verified marks, and None if the node does not answer."""
+        address = cluster.config.get_node(node_name).address
+        try:
+            cluster.run(lambda context: context.rpc.call(address, READ_VERIFIED_MARKS, None, timeout=5))
+        except RpcError as error:
+            return str(error) if isinstance(error, RemoteError) else None
+        return "verified"
+
+    wait_until(lambda: get_mark_state("storage-2") == "verified")
+    if not is_detected:
+        cluster.get_host("c").kill_all()
+    start_successor(cluster)
+    if is_detected:
+        wait_until_replaced(cluster)
+    for name in ("etcd-1", "storage-1"):
+        cluster.stop_node(name)
+    cluster.run(lambda context: context.blobs.advance_mark("main", 1))
+    for name in "ad":
+        cluster.get_host(name).kill_all()
+    route_address(cluster.network, "c")
+    if not is_detected:
+        cluster.start_host("c")
+    for name in ("etcd-1", "storage-1"):
+        cluster.start_node(name, wait=False)
+    wait_until(lambda: get_mark_state("storage-1") == "verified")  # It has read the marks of storage-2.
+    for _ in range(20):  # storage-2 needs one exchange to become current.
+        assert "may be an old copy" in wait_until(lambda: get_mark_state("storage-2"))
+        time.sleep(0.5)
 
 
 @mark_known_failure("the only host that the former machine reaches still routes the address to it")

@@ -7,6 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -42,6 +43,7 @@ from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
 from tdopf.filesystem.durability import remove_durably, write_durably
+from tdopf.filesystem.volatile_record import VolatileRecord
 
 logger = logging.getLogger(__name__)
 
@@ -215,8 +217,11 @@ class Supervisor:
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
             self._remove_marks_of_moved_nodes(config)
             self._states = {node.name: self._get_state(node.name) for node in assigned}
-            # A successor may acknowledge writes that this machine's log lacks.
+            # A successor may acknowledge writes that this machine's log and marks lack.
             self._etcd_members.drop_evidence_except([] if is_replaced else assigned)
+            if is_replaced:
+                for node in assigned:
+                    VolatileRecord(self._get_marks_path(node)).remove_checksums()
             for name in stop_reasons.keys() & self._states.keys():
                 self._states[name].record_problem(stop_reasons[name])
             for node in enabled:
@@ -227,9 +232,11 @@ class Supervisor:
     def _remove_marks_of_moved_nodes(self, config: ClusterConfig) -> None:
         """Make a storage node that is moved back catch up as from an empty disk. Its blobs stay."""
         for node in config.get_nodes(Role.STORAGE):
-            path = self._directory.get_node_directory(node.name) / "marks-v1"
-            if node.host != self._host_name and path.exists():
+            if node.host != self._host_name and (path := self._get_marks_path(node)).exists():
                 remove_durably(path)
+
+    def _get_marks_path(self, node: NodeConfig) -> Path:
+        return self._directory.get_node_directory(node.name) / "marks-v1"
 
     async def _keep_running(self, node: NodeConfig, state: ProcessState) -> None:
         backoff = RestartBackoff()
