@@ -246,6 +246,17 @@ async def test_restoration_ends_the_overlap_of_a_revoked_token(cluster):
             assert await get_statuses(gateway, revoked, previous, current) == [401, 200, 200]
 
 
+@pytest.mark.parametrize("is_reinstated", [False, True])
+async def test_restoration_replaces_a_revoked_token_that_was_set_twice(cluster, is_reinstated):
+    revoked = generate_tokens().admin
+    async with run_access_control(cluster, "first") as gateway, cluster.connect() as context:
+        for token in (revoked, *[generate_tokens().admin] * is_reinstated, revoked):
+            await gateway.access.rotate_token("admin", token, overlap_seconds=3600)
+        assert await apply_revocations(context, {compute_token_digest(revoked): 0.0}) == ("admin",)
+        await gateway.access.refresh_rotations()
+        assert await get_statuses(gateway, revoked) == [401]
+
+
 @pytest.mark.parametrize("is_interrupted", [False, True])
 async def test_paused_gateway_does_not_undo_the_revocations_in_a_new_etcd(cluster, is_interrupted):
     async def interrupt_after_write(conditions, *arguments, **options):

@@ -197,3 +197,17 @@ async def test_backup_of_a_rebuilt_cluster_hides_neither_grids_nor_revocations(g
     assert BackupDirectory(tmp_path).read_snapshot(2)[1].token_revocations == {"digest": 0.0}
     with pytest.raises(InputError, match=r"snapshot 2, has no grid.*--snapshot 1"):
         await restore_backup(grid.context, BackupDirectory(tmp_path), None, lambda *_: None)
+
+
+@pytest.mark.parametrize("snapshot_number", [1, 2])
+@pytest.mark.parametrize("expiry_times", [(0.0, 4e9), (4e9, 0.0)])
+async def test_earliest_expiry_time_of_a_token_is_restored(grid, tmp_path, monkeypatch, expiry_times, snapshot_number):
+    """A rebuilt cluster can give an overlap to a token that an earlier snapshot knows as revoked."""
+    revocations = [{"digest": expiry_time} for expiry_time in expiry_times]
+    monkeypatch.setattr("tdopf.cluster.backup.create.read_revocations", AsyncMock(side_effect=revocations))
+    monkeypatch.setattr("tdopf.cluster.backup.restore.apply_revocations", apply := AsyncMock(return_value=()))
+    for _ in revocations:
+        await back_up(grid, tmp_path)
+    await grid.catalog.store.delete_grid(grid.name)
+    await restore_backup(grid.context, BackupDirectory(tmp_path), snapshot_number, lambda *_: None)
+    assert apply.call_args.args[1] == {"digest": 0.0}

@@ -17,7 +17,7 @@ from tdopf.cluster.catalog.grid_store import GridStore, decode_tombstone
 from tdopf.cluster.catalog.marks import check_against_mark
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.references import ReferenceWalker
-from tdopf.cluster.catalog.tokens import read_revocations
+from tdopf.cluster.catalog.tokens import merge_revocations, read_revocations
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
@@ -118,8 +118,8 @@ async def create_backup(
             if errors and not snapshot.grids:
                 raise MetadataBehindError(f"nothing was backed up: {errors}")
             with suppress(InputError):  # A rebuilt cluster does not know the revocations of the earlier snapshots.
-                revocations = directory.read_snapshot(None)[1].token_revocations | snapshot.token_revocations
-                snapshot = replace(snapshot, token_revocations=revocations)
+                earlier = directory.read_snapshot(None)[1].token_revocations
+                snapshot = replace(snapshot, token_revocations=merge_revocations(earlier, snapshot.token_revocations))
             number = directory.add_snapshot(snapshot)
     if errors:
         raise MetadataBehindError(

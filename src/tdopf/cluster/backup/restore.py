@@ -24,7 +24,7 @@ from tdopf.cluster.catalog.evidence import advance_counter
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
 from tdopf.cluster.catalog.marks import format_restoration_counter
-from tdopf.cluster.catalog.tokens import apply_revocations
+from tdopf.cluster.catalog.tokens import apply_revocations, merge_revocations
 from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
@@ -164,7 +164,7 @@ def _list_revocations(directory: BackupDirectory, number: int, snapshot: Snapsho
     """Restoring an earlier snapshot does not undo the revocations that the newest one records."""
     if number != directory.list_snapshot_numbers()[-1]:
         with suppress(InputError):  # The newest one is damaged.
-            return snapshot.token_revocations | directory.read_snapshot(None)[1].token_revocations
+            return merge_revocations(snapshot.token_revocations, directory.read_snapshot(None)[1].token_revocations)
     return snapshot.token_revocations
 
 

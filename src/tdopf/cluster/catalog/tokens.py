@@ -183,13 +183,18 @@ async def read_revocations(etcd: EtcdClient) -> dict[str, float]:
     }
 
 
+def merge_revocations(first: dict[str, float], second: dict[str, float]) -> dict[str, float]:
+    """Keep the earlier expiry time, because a rebuilt cluster can give a revoked token a new overlap."""
+    return first | {digest: min(time, first.get(digest, time)) for digest, time in second.items()}
+
+
 async def apply_revocations(
     context: ClusterContext, revocations: Mapping[str, float], replaced_scopes: Collection[str] = ()
 ) -> tuple[str, ...]:
     """Replace each token in effect that ``revocations`` lists with a random one; return their scopes.
 
-    One transaction changes every scope. A token that a rotation in this cluster has reinstated stays, unless its
-    scope is one of ``replaced_scopes``, whose tokens all end at once. No overlap outlasts its time in ``revocations``.
+    One transaction changes every scope. A reinstated token is replaced too, because an old copy of etcd can lack its
+    second revocation. All tokens of ``replaced_scopes`` end at once. No overlap outlasts its time in ``revocations``.
     """
     new_tokens = asdict(generate_tokens())
     bounds, _ = await measure_time_bounds(context)
@@ -232,7 +237,7 @@ def _revoke_digests(
     is_replaced: bool,
 ) -> TokenRotation:
     rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
-    is_revoked = is_replaced or (digest in revocations and digest not in current.retired_digests)
+    is_revoked = is_replaced or digest in revocations
     generation = _compute_next_generation(current, now, counter)
     if current.token == new_token or not is_revoked:
         expiry_times = {each: min(time, revocations.get(each, time)) for each, time in current.expiry_times.items()}
