@@ -23,7 +23,7 @@ from tdopf.formats.opendss.syntax import quote_text
 from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
 from tdopf.formats.text import decode_text
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, expand_counts
-from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Nodes
+from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Loads, Nodes
 from tdopf.model.conditions import get_device_names, get_device_settings
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
@@ -80,6 +80,7 @@ def _format_script(
         *(["init"] if circuit.capacitors or circuit.singular_capacitor_names else []),
         "! Forecast loads.",
         *load_commands,
+        *_format_cvr_factors(circuit.loads),
         *([CONSTANT_IMPEDANCE_LOADS] if set(circuit.loads.model.tolist()) == {2} else []),
         "! DER setpoints.",
         *_format_ders(circuit, conditions, solution),
@@ -124,6 +125,13 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
         yield from (f"open {terminal} {phase}" for phase in switch.open_phases)
     if load_switches:  # A load may have been open until a control closed it in one of these solutions.
         yield "init"
+
+
+def _format_cvr_factors(loads: Loads) -> Iterator[str]:
+    """Restore the exponents of each load of model 4, which a yearly solution overwrites with its CVRCurve's."""
+    is_cvr = loads.model == 4
+    for name, (watts, reactive, *_) in zip(loads.name[is_cvr].tolist(), loads.parameters[is_cvr].tolist(), strict=True):
+        yield f"edit {quote_text(name.decode())} cvrwatts={watts!r} cvrvars={reactive!r}"
 
 
 def _format_devices(circuit: Circuit, device_setting: FloatArray) -> Iterator[str]:
