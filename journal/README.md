@@ -361,12 +361,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cut-link-stops-collections](cut-link-stops-collections.md),
 [deadlines-stop-after-a-reboot](deadlines-stop-after-a-reboot.md),
 [default-voltage-base](default-voltage-base.md),
+[delta-load-behind-an-open-conductor](delta-load-behind-an-open-conductor.md),
 [displaced-neutral-without-verdict](displaced-neutral-without-verdict.md),
 [eased-test-criteria](eased-test-criteria.md),
 [edge-of-feasibility](edge-of-feasibility.md),
 [excess-called-infeasible](excess-called-infeasible.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
+[export-keeps-cvr-curve](export-keeps-cvr-curve.md),
 [export-long-feeder-name](export-long-feeder-name.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
 [failed-disk-gives-500](failed-disk-gives-500.md),
@@ -381,6 +383,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
 [forecast-leaves-capability-curve](forecast-leaves-capability-curve.md),
 [forecast-published-after-a-suspension](forecast-published-after-a-suspension.md),
+[former-machine-confirms-old-marks](former-machine-confirms-old-marks.md),
 [former-machine-keeps-running](former-machine-keeps-running.md),
 [former-machine-restarts-etcd](former-machine-restarts-etcd.md),
 [full-disk-keeps-old-configuration](full-disk-keeps-old-configuration.md),
@@ -407,6 +410,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [large-deficit-understates-others](large-deficit-understates-others.md),
 [late-study-after-withdrawal](late-study-after-withdrawal.md),
 [late-write-after-partition](late-write-after-partition.md),
+[later-backup-extends-a-revoked-token](later-backup-extends-a-revoked-token.md),
 [limit-at-a-der-bound](limit-at-a-der-bound.md),
 [linked-grid-reads-other-files](linked-grid-reads-other-files.md),
 [list-omits-lost-grid](list-omits-lost-grid.md),
@@ -420,6 +424,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [lost-manifest-shares-a-blob](lost-manifest-shares-a-blob.md),
 [lost-restoration-taken-for-deletion](lost-restoration-taken-for-deletion.md),
 [lost-retention-change-expires-results](lost-retention-change-expires-results.md),
+[lost-worker-changes-a-verdict](lost-worker-changes-a-verdict.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
 [lowered-voltage-limit-false-verdict](lowered-voltage-limit-false-verdict.md),
 [marginal-feeder-omitted](marginal-feeder-omitted.md),
@@ -442,6 +447,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [only-reachable-member-is-corrupt](only-reachable-member-is-corrupt.md),
 [open-delta-false-infeasible](open-delta-false-infeasible.md),
 [open-load-uninitialized-currents](open-load-uninitialized-currents.md),
+[open-load-with-its-own-neutral](open-load-with-its-own-neutral.md),
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
 [partly-open-switch](partly-open-switch.md),
@@ -512,7 +518,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [suspended-host-serves-expired-results](suspended-host-serves-expired-results.md),
 [terminal-limit-caps-curve](terminal-limit-caps-curve.md),
+[test-deletes-an-unindexed-blob](test-deletes-an-unindexed-blob.md),
 [token-generation-from-a-fast-clock](token-generation-from-a-fast-clock.md),
+[token-set-twice-survives-restoration](token-set-twice-survives-restoration.md),
 [torn-audit-line](torn-audit-line.md),
 [unchecked-moves-and-resume](unchecked-moves-and-resume.md),
 [unconfirmed-clock-sets-stale](unconfirmed-clock-sets-stale.md),

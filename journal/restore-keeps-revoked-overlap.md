@@ -12,6 +12,6 @@ and `cluster restore`, that token stayed valid for a day, and deleted the restor
 An independent test of that fix found that a second backup and restoration ended a valid overlap. The first had retired the digest in every scope, and the backup
 took its expiry time from the last scope. It now takes it from the scope that has the overlap.
 
-**Cost.** A revoked token that was reinstated after the backup, and then rotated again, loses its overlap in a restoration.
+**Cost.** See [the next bug of this kind](later-backup-extends-a-revoked-token.md).
 
 **Test.** `test_restoration_ends_the_overlap_of_a_revoked_token` in `tests/service/test_token_propagation.py`.
