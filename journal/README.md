@@ -370,6 +370,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-keeps-cvr-curve](export-keeps-cvr-curve.md),
 [export-long-feeder-name](export-long-feeder-name.md),
+[export-of-a-generator-with-an-actual-shape](export-of-a-generator-with-an-actual-shape.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
 [failed-disk-gives-500](failed-disk-gives-500.md),
 [feeder-distorts-deficits](feeder-distorts-deficits.md),

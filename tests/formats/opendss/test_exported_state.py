@@ -22,6 +22,10 @@ CVR_CURVE = """\
 New Loadshape.cvr npts=3 interval=1 mult=[.3 .3 .3] qmult=[1 1 1]
 New Load.c bus1=a kv=12.47 kw=2000 kvar=700 model=4 cvrwatts=1.2 cvrvars=3 vminpu=.85 cvrcurve=cvr
 Solve mode=yearly number=3"""
+ACTUAL_SHAPE = """\
+New Loadshape.measured npts=3 interval=1 mult=[400 900 600] useactual=yes
+New Generator.g bus1=a kv=12.47 kw=1000 {mode}=measured
+Solve mode={mode} number=2"""
 STORAGE = "New Storage.s bus1=a kv=12.47 kwrated=2000 kva=2000 kwhrated=4000 %stored=20"
 SCALED_LOADS = "feeder,element,scale\nf,load.*,0.5"
 CASES = {
@@ -38,6 +42,8 @@ CASES = {
     ),
     "cvr_curve": (CVR_CURVE, SCALED_LOADS),
     "cvr_curve_before_a_snapshot": (f"{CVR_CURVE}\nSet Mode=Snapshot", SCALED_LOADS),
+    "actual_shape": (ACTUAL_SHAPE.format(mode="daily"), SCALED_LOADS),
+    "actual_shape_before_a_snapshot": (ACTUAL_SHAPE.format(mode="yearly") + "\nSet Mode=Snapshot", SCALED_LOADS),
     "growth_shape": (
         "New GrowthShape.g npts=1 year=[0] mult=[1.1]\nNew Load.g bus1=a kv=12.47 kw=0 kvar=0 growth=g\nSet Year=1",
         "feeder,element,p_mw\nf,load.g,0.9",

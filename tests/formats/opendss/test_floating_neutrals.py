@@ -148,3 +148,16 @@ def test_der_is_refused_by_name_when_a_forecast_removes_the_load_that_holds_its_
     commands = "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.large bus1=plant kv=0.48 kw=300 model=2"
     with pytest.raises(VerificationError, match=r"generator\.unit, load\.large: floating_neutral"):
         SolvedModel(tmp_path, DELTA_SECONDARY + commands, "feeder,element,scale\nf,load.large,0")
+
+
+@pytest.mark.parametrize("nodes", ["1.2", "2.1"])
+@pytest.mark.parametrize("model", [1, 2, 5])
+def test_delta_load_without_voltage_behind_an_open_conductor_has_no_limit(tmp_path, model, nodes):
+    commands = (
+        "New Line.tap phases=2 bus1=a.1.2 bus2=b.1.2 length=0.5\n"
+        f"New Load.d phases=1 bus1=b.{nodes} conn=delta kv=12.47 kw=30 model={model}\nOpen Line.tap 1 2"
+    )
+    solved = SolvedModel(tmp_path, commands)
+    assert solved.compute_export_error() < 1e-6
+    (warning,) = (each for each in import_in_process(solved.path).warnings if "load.d" in each)
+    assert "no voltage limit applies" in warning

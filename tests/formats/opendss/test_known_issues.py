@@ -81,12 +81,3 @@ def test_wye_load_whose_band_holds_its_floating_neutral_is_imported(tmp_path):
 def test_open_load_with_its_own_neutral_node_is_imported(tmp_path):
     commands = "New Load.x bus1=a.1.2.3.4 kv=12.47 kw=500 kvar=200 model=2\nOpen Load.x 1"
     assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6
-
-
-@mark_open("a load with one conductor on a phase is always limited", SolveError)
-def test_delta_load_without_voltage_behind_an_open_conductor_has_no_limit(tmp_path):
-    commands = (
-        "New Line.tap phases=2 bus1=a.1.2 bus2=b.1.2 length=0.5\n"
-        "New Load.d phases=1 bus1=b.1.2 conn=delta kv=12.47 kw=30\nOpen Line.tap 1 2"
-    )
-    assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6

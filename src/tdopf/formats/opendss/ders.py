@@ -136,7 +136,10 @@ def _read_class(engine: Engine, batch: Batch, curve_indices: dict[Handle, int]) 
     del values["efficiency_curves"]
     if batch.class_name == "generator":
         values |= _read_generators(batch, engine.get_generator_multiplier())
-        values["accepts_setpoints"] = ~find_balanced_ders(batch)  # The constant-power model ignores Balanced.
+        # After a time series with such a shape, the engine's generator delivers 1 kW in snapshot mode.
+        has_actual_shape = engine.get_batch("loadshape").get_integers("useactual").any()
+        # The constant-power model ignores Balanced.
+        values["accepts_setpoints"] = ~find_balanced_ders(batch) & (not has_actual_shape)
     else:
         values |= _read_pv_systems(batch) if batch.class_name == "pvsystem" else _read_storage(batch)
         curves = batch.get_references("effcurve")

@@ -63,10 +63,14 @@ class PhaseGeometry:
         return np.array(pairs, np.int32).reshape(-1, 2)
 
     def find_supplied_loads(self, loads: Loads, voltage_pu: ComplexArray) -> BoolArray:
-        """Mark the load ports that are on a phase, or on an open conductor that is back-fed at ``voltage_pu``."""
+        """Mark the load ports that are on a phase, or on an open conductor that is back-fed at ``voltage_pu``.
+
+        A port that is rated line to line needs two phases. With one, its other end is open, and not a neutral.
+        """
         is_back_fed = np.abs(compute_port_voltages(loads.port, voltage_pu)) > _MIN_BACK_FED_VOLTAGE_PU
-        fits_base = loads.rated_voltage_pu.repeat(np.diff(loads.offset)) > MIN_PHASE_VOLTAGE_PU
-        return self._is_phase[loads.port].any(axis=1) | (is_back_fed & fits_base)
+        rated_pu, is_phase = loads.rated_voltage_pu.repeat(np.diff(loads.offset)), self._is_phase[loads.port]
+        is_on_phase = np.where(rated_pu > _MAX_WYE_VOLTAGE_PU, is_phase.all(axis=1), is_phase.any(axis=1))
+        return is_on_phase | (is_back_fed & (is_phase.any(axis=1) | (rated_pu > MIN_PHASE_VOLTAGE_PU)))
 
     def find_open_delta_phases(self, nodes: Nodes, loads: Loads) -> BoolArray:
         """Mark the nodes 1 to 3 that have no phase voltage, although a load is rated line to line between them."""
