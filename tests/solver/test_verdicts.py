@@ -357,8 +357,10 @@ DELTA_LOAD = "vminpu=0 vlowpu=0 conn=delta model=3"
 @pytest.mark.parametrize("scale", [20, 40])
 def test_collapsed_feeder_with_a_delta_load_is_named(tmp_path, scale):
     grid = set_limits(create_grid(tmp_path, ["", f"Edit Load.town {DELTA_LOAD}"], load_mw=10), None)
-    with pytest.raises((InfeasibleError, ConvergenceError), match="f1"):
+    with pytest.raises((InfeasibleError, ConvergenceError), match="f1") as raised:
         solve_table(grid, f"feeder,element,scale\nf1,load.town,{scale}\n")
+    if isinstance(raised.value, InfeasibleError):
+        assert raised.value.violations.keys() - {""} == {"f1"}
 
 
 @pytest.mark.parametrize(
