@@ -173,6 +173,8 @@ async def test_no_pause_starves_the_replication(cause):
             await leader.tasks.cancel_all()
         await asyncio.sleep(60)
         assert count_loaded_models(cluster, "worker-0") >= 60
+    for name in cluster.names:  # Without a leader, Python's garbage collector could destroy their pending tasks.
+        await cluster.kill_worker(name)
 
 
 @simulate
