@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 from dss_python_backend import ffi, lib
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from tdopf.formats.file_tree import FileTree
@@ -67,6 +67,7 @@ def parse_with_engine(engine, line):
         f"var @bus=a @kw=(450 2 *)\n{CIRCUIT}\n{LINE}\nNew Load.a bus1=@bus.1.2.3 kv=12.47 kw=@kw kvar=300".encode(),
         f"var @half=450 @sum=(1 1 +)\n{BASE_MODEL}Edit Load.a kw=(@half @sum *) kvar={{150 @sum *}}".encode(),
         f"var @kv=12.47\n{BASE_MODEL}Set VoltageBases=[0.48, @kv]\nCalcVoltageBases ! \x1b\u2028".encode(),
+        f"{BASE_MODEL}Edit Load.a kvar=(300) , kw=1".encode(),  # The engine reads an empty value before the comma.
         f"Set DataPath=C:\\Results\n{BASE_MODEL}Buscoords absent.csv\nSolve\nShow Voltages LN\nPlot Circuit".encode(),
         f"{BASE_MODEL}New LoadShape.s npts=24 mult=(file=absent.csv) action=normalize\nLoad.a.daily=s".encode(),
     ],
@@ -181,6 +182,8 @@ def test_every_refused_line_is_listed(tmp_path):
 
 @settings(fuzz_settings, max_examples=2000)
 @given(line=st.text("ab1. \t,=()[]{}\"'!/|é", max_size=16))
+@example("a=[1] ,b=2")
+@example("a=[1] =b=2")
 def test_tokenizer_matches_the_engine(engine, line):
     assert [parameter[:2] for parameter in parse_parameters(line)] == parse_with_engine(engine, line)
 

@@ -30,18 +30,20 @@ def _split_quote(token: str) -> tuple[str, str]:
 
 def parse_parameters(line: str) -> list[Parameter]:
     """Split ``line`` into parameters. As in the engine, a comment or an empty value ends the command."""
-    parameters = []
-    tokens = _TOKEN.finditer(line.lstrip(" \t"))
-    for token in tokens:
-        name = ""
-        if token["delimiter"] == "=":
+    parameters: list[Parameter] = []
+    tokens = _TOKEN.finditer(line := line.lstrip(" \t"))
+    while True:
+        name, token = "", next(tokens)
+        if has_name := token["delimiter"] == "=":
             name = _split_quote(token["token"])[0].lower()
             token = next(tokens)
         value, quote = _split_quote(token["token"])
         if not value:
-            break
+            return parameters
         parameters.append(Parameter(name, value, quote))
-    return parameters
+        if has_name and quote and token["delimiter"] and token.start("delimiter") > token.end("token"):
+            # After a named, quoted value and whitespace, the engine reads the delimiter as that of an empty token.
+            tokens = _TOKEN.finditer(line, token.start("delimiter"))
 
 
 @lru_cache(maxsize=4096)
