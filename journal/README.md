@@ -311,6 +311,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [available-power-raises-minimum](available-power-raises-minimum.md),
 [band-search-exceeds-budget](band-search-exceeds-budget.md),
 [band-search-omitted](band-search-omitted.md),
+[batch-counts-a-lost-study-twice](batch-counts-a-lost-study-twice.md),
 [batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
@@ -359,6 +360,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cut-link-refuses-absent-keys](cut-link-refuses-absent-keys.md),
 [cut-link-refuses-requests](cut-link-refuses-requests.md),
 [cut-link-stops-collections](cut-link-stops-collections.md),
+[damaged-snapshot-hides-revocations](damaged-snapshot-hides-revocations.md),
 [deadlines-stop-after-a-reboot](deadlines-stop-after-a-reboot.md),
 [default-voltage-base](default-voltage-base.md),
 [delta-load-behind-an-open-conductor](delta-load-behind-an-open-conductor.md),
@@ -368,6 +370,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [excess-called-infeasible](excess-called-infeasible.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
+[export-ignores-disabled-controls](export-ignores-disabled-controls.md),
 [export-keeps-cvr-curve](export-keeps-cvr-curve.md),
 [export-long-feeder-name](export-long-feeder-name.md),
 [export-of-a-generator-with-an-actual-shape](export-of-a-generator-with-an-actual-shape.md),

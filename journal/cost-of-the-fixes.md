@@ -56,3 +56,14 @@ runs on an otherwise idle machine with 32 cores. Every run exited with 0.
 | Added by a lost machine, s | 0.05-0.31 | 0.03-0.26 |
 | Added by the leader's, s | 0.80-1.33 | 0.68-1.47 |
 | A read of `latest`, p50, ms | 4.4-5.1 | 10.8-11.4 |
+
+## With the stability check
+
+`python -m benchmarks.main_job --seeds 73519 --forecasts 5 --idle-seconds 6`, in three alternating runs on 32 AMD EPYC cores. All 18 forecasts of each commit were published.
+
+| Each run | 09ab128 | 5dc9ca4 |
+|---|---|---|
+| Warm latency: p50, s | 1.68, 1.58, 1.61 | 1.88, 1.75, 1.67 |
+| Verification: p50, s | 0.31, 0.29, 0.31 | 0.39, 0.39, 0.39 |
+| Core-seconds per warm solve | 30.7, 29.1, 29.0 | 33.5, 33.8, 32.2 |
+| Core-seconds per interval, idle included | 63, 54, 54 | 93, 74, 75 |

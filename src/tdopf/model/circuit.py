@@ -198,12 +198,14 @@ class Circuit:
     # does not count. None if there is none, and in a model before version 4.
     floating_neutral_index: IndexArray | None = None
     # The remaining fields serve only the export of a result.
-    # (element, winding, imported tap) of each AutoTrans under a RegControl. None in a model before version 4.
+    # (element, winding, imported tap) of each AutoTrans under a RegControl, and of each transformer under a disabled
+    # one. None in a model before version 4.
     autotrans_taps: tuple[tuple[str, int, float], ...] | None = None
     switch_states: tuple[SwitchState, ...] = ()  # Only if solving the model's files may not reproduce them.
     spellings: dict[str, bytes] = field(default_factory=dict)  # Of the names that the model does not spell in UTF-8.
     source_angle_deg: float = 0.0
     singular_capacitor_names: tuple[str, ...] = ()  # Ungrounded banks that the model solves without a closed step.
+    held_capacitor_states: tuple[tuple[str, tuple[int, ...]], ...] = ()  # Of each under a disabled CapControl.
 
 
 def compute_base_ratios(circuit: Circuit) -> FloatArray:

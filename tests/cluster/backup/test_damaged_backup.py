@@ -199,6 +199,22 @@ async def test_backup_of_a_rebuilt_cluster_hides_neither_grids_nor_revocations(g
         await restore_backup(grid.context, BackupDirectory(tmp_path), None, lambda *_: None)
 
 
+@pytest.mark.parametrize("has_later_backup", [False, True])
+async def test_damaged_snapshot_hides_no_revocation_of_an_earlier_one(grid, tmp_path, monkeypatch, has_later_backup):
+    revocations = AsyncMock(side_effect=[{}, {"digest": 0.0}, {}, {}])
+    monkeypatch.setattr("tdopf.cluster.backup.create.read_revocations", revocations)
+    monkeypatch.setattr("tdopf.cluster.backup.restore.apply_revocations", apply := AsyncMock(return_value=()))
+    for _ in range(3):
+        await back_up(grid, tmp_path)
+    for path in BackupDirectory(tmp_path)._get_snapshot_paths(3):
+        path.write_bytes(b"damaged")
+    if has_later_backup:
+        await back_up(grid, tmp_path)
+    await grid.catalog.store.delete_grid(grid.name)
+    await restore_backup(grid.context, BackupDirectory(tmp_path), 1, lambda *_: None)
+    assert apply.call_args.args[1] == {"digest": 0.0}
+
+
 @pytest.mark.parametrize("snapshot_number", [1, 2])
 @pytest.mark.parametrize("expiry_times", [(0.0, 4e9), (4e9, 0.0)])
 async def test_earliest_expiry_time_of_a_token_is_restored(grid, tmp_path, monkeypatch, expiry_times, snapshot_number):

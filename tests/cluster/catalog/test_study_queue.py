@@ -3,6 +3,7 @@
 import asyncio
 import tempfile
 import time
+from collections import Counter
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -20,7 +21,7 @@ from tdopf.cluster.catalog.study_claims import claim_study, is_claim_current, re
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.coordinator.cases.inputs import must_start_cold
-from tdopf.cluster.etcd.messages import KeyValue
+from tdopf.cluster.etcd.messages import Delete, KeyValue
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_SECONDS, TimeRange
 from tests.cluster.catalog.test_catalog import run_with_grid
 
@@ -343,3 +344,13 @@ async def test_replay_of_a_replay_starts_cold_only_for_a_batch_study(grid):
                 grid.id, case.case_id, received_at=time.time(), deadline_seconds=600
             )
             assert must_start_cold(case) == expected
+
+
+@run_with_grid
+async def test_study_that_is_submitted_again_after_the_loss_of_its_record_counts_once(grid):
+    batch, (case, *others) = await submit_batch(grid)
+    await grid.publish_case(case)
+    await archive_studies(grid)
+    await grid.etcd.transact([], [Delete(keys.ARCHIVES + grid.name)])  # As when its loss is acknowledged.
+    await grid.catalog.batches.accept_study(grid.id, batch, 0, case.label, await grid.put_text("another table"))
+    assert await grid.catalog.batches.count_statuses(grid.id, batch) == Counter(queued=1 + len(others))

@@ -26,6 +26,14 @@ ACTUAL_SHAPE = """\
 New Loadshape.measured npts=3 interval=1 mult=[400 900 600] useactual=yes
 New Generator.g bus1=a kv=12.47 kw=1000 {mode}=measured
 Solve mode={mode} number=2"""
+CONTROLLED_LOAD = """\
+New Loadshape.s npts=2 interval=1 mult=[.02 .02]
+New Transformer.t buses=[a c] kvs=[12.47 12.47] kvas=[4000 4000] xhl=8
+New Load.x bus1=c kv=12.47 kw=600 kvar=600 daily=s
+New Load.y bus1=c kv=12.47 kw=300 kvar=0
+New Capacitor.c bus1=c kv=12.47 kvar=400
+Set maxcontroliter=100 VoltageBases=[12.47]
+CalcVoltageBases"""
 STORAGE = "New Storage.s bus1=a kv=12.47 kwrated=2000 kva=2000 kwhrated=4000 %stored=20"
 SCALED_LOADS = "feeder,element,scale\nf,load.*,0.5"
 CASES = {
@@ -44,6 +52,21 @@ CASES = {
     "cvr_curve_before_a_snapshot": (f"{CVR_CURVE}\nSet Mode=Snapshot", SCALED_LOADS),
     "actual_shape": (ACTUAL_SHAPE.format(mode="daily"), SCALED_LOADS),
     "actual_shape_before_a_snapshot": (ACTUAL_SHAPE.format(mode="yearly") + "\nSet Mode=Snapshot", SCALED_LOADS),
+    "disabled_invcontrol": (
+        "New XYCurve.vw npts=3 xarray=[.5 .9 1.02] yarray=[1 1 0]\nNew PVSystem.p bus1=a kv=12.47 pmpp=900 kva=1000\n"
+        "New InvControl.i mode=voltwatt voltwatt_curve=vw\nSet maxcontroliter=100\nSolve\nDisable InvControl.i",
+        SCALED_LOADS,
+    ),
+    "disabled_regcontrol": (
+        f"{CONTROLLED_LOAD}\nNew RegControl.t transformer=t winding=2 vreg=120 band=1 ptratio=60\n"
+        "Solve mode=daily number=2 stepsize=1h\nDisable RegControl.t",
+        SCALED_LOADS,
+    ),
+    "disabled_capcontrol": (
+        f"{CONTROLLED_LOAD}\nNew CapControl.c capacitor=c element=transformer.t type=kvar onsetting=200 offsetting=-290"
+        "\nSolve mode=daily number=2 stepsize=1h\nDisable CapControl.c",
+        SCALED_LOADS,
+    ),
     "growth_shape": (
         "New GrowthShape.g npts=1 year=[0] mult=[1.1]\nNew Load.g bus1=a kv=12.47 kw=0 kvar=0 growth=g\nSet Year=1",
         "feeder,element,p_mw\nf,load.g,0.9",

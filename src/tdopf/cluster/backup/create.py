@@ -26,7 +26,6 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.lookup import BlobLookup
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import map_concurrently
-from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time
 
 _CONCURRENT_COPIES = 2  # A forecast's transfers share the same disks and links.
@@ -117,9 +116,9 @@ async def create_backup(
             errors = "; ".join(snapshot.omitted_grids.values())
             if errors and not snapshot.grids:
                 raise MetadataBehindError(f"nothing was backed up: {errors}")
-            with suppress(InputError):  # A rebuilt cluster does not know the revocations of the earlier snapshots.
-                earlier = directory.read_snapshot(None)[1].token_revocations
-                snapshot = replace(snapshot, token_revocations=merge_revocations(earlier, snapshot.token_revocations))
+            # A rebuilt cluster does not know the revocations of the earlier snapshots.
+            revocations = merge_revocations(directory.read_newest_revocations(), snapshot.token_revocations)
+            snapshot = replace(snapshot, token_revocations=revocations)
             number = directory.add_snapshot(snapshot)
     if errors:
         raise MetadataBehindError(

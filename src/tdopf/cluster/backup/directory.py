@@ -8,7 +8,7 @@ import fcntl
 import gzip
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -74,6 +74,13 @@ class BackupDirectory:
                 )
             return number, snapshot
         raise InputError(errors[0] + ("; --snapshot selects another one" if len(numbers) > 1 else ""))
+
+    def read_newest_revocations(self) -> dict[str, float]:
+        """Return those of the newest intact snapshot, which include the earlier snapshots'."""
+        for number in reversed(self.list_snapshot_numbers()):
+            with suppress(InputError):
+                return self.read_snapshot(number)[1].token_revocations
+        return {}
 
     def read_blob(self, ref: BlobRef) -> bytes | None:
         """Return the blob's verified bytes, or None if each copy is missing, unreadable or damaged."""

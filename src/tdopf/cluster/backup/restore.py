@@ -163,8 +163,7 @@ def _refuse_empty_snapshot(directory: BackupDirectory, number: int) -> None:
 def _list_revocations(directory: BackupDirectory, number: int, snapshot: Snapshot) -> dict[str, float]:
     """Restoring an earlier snapshot does not undo the revocations that the newest one records."""
     if number != directory.list_snapshot_numbers()[-1]:
-        with suppress(InputError):  # The newest one is damaged.
-            return merge_revocations(snapshot.token_revocations, directory.read_snapshot(None)[1].token_revocations)
+        return merge_revocations(snapshot.token_revocations, directory.read_newest_revocations())
     return snapshot.token_revocations
 
 

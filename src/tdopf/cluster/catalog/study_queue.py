@@ -32,6 +32,7 @@ from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.case_status import CaseStatus
 
 # For each grid.
 MAX_PENDING_STUDIES = 32
@@ -218,6 +219,7 @@ def _list_writes(previous: CaseRecord | None, case: CaseRecord) -> list[Operatio
     if study.batch_id and (previous is None or previous.status is not case.status):
         status_key = format_status_prefix(case.grid, study.batch_id, case.status) + case.case_id
         writes.append(create_record_put(status_key, StudyLabel(case.label or "")))
-        if previous:
-            writes.append(Delete(format_status_prefix(case.grid, study.batch_id, previous.status) + case.case_id))
+        # A study whose archived record was lost still has the key of its final status.
+        outdated = [previous.status] if previous else [status for status in CaseStatus if status is not case.status]
+        writes += [Delete(format_status_prefix(case.grid, study.batch_id, each) + case.case_id) for each in outdated]
     return writes

@@ -8,7 +8,12 @@ import numpy as np
 from tdopf.formats.opendss import topology
 from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines, keep_stray_admittances
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
-from tdopf.formats.opendss.devices import read_autotrans_taps, read_devices, select_controlled
+from tdopf.formats.opendss.devices import (
+    read_autotrans_taps,
+    read_devices,
+    read_held_capacitor_states,
+    select_controlled,
+)
 from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.floating_neutrals import check_ports, label_floating_neutrals, solve_with_wide_bands
 from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
@@ -83,11 +88,12 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
-    autotrans_taps = read_autotrans_taps(engine)
+    autotrans_taps, held_capacitor_states = read_autotrans_taps(engine), read_held_capacitor_states(engine)
+    capacitor_names = engine.singular_capacitor_names | {name for name, _ in held_capacitor_states}
     open_load_states = list_open_load_states(injections[0], status.open_names)
     has_open_loads = open_load_states or engine.open_load_names
-    needs_switch_states = has_open_loads or engine.singular_capacitor_names or not script.ends_in_snapshot_mode
-    switch_states = read_switch_states(engine) + open_load_states if needs_switch_states else ()
+    needs_switch_states = has_open_loads or capacitor_names or not script.ends_in_snapshot_mode
+    switch_states = read_switch_states(engine, capacitor_names) + open_load_states if needs_switch_states else ()
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives(
         engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names
@@ -146,6 +152,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
         script.spellings,
         source_angle_deg,
         tuple(sorted(engine.singular_capacitor_names)),
+        held_capacitor_states,
     )
     conditions = _create_conditions(circuit, load_data)
 

@@ -145,8 +145,8 @@ def _read_class(engine: Engine, batch: Batch, curve_indices: dict[Handle, int]) 
         curves = batch.get_references("effcurve")
         indices = [curve_indices.setdefault(curve, len(curve_indices)) if curve else NO_CURVE for curve in curves]
         values["curve_index"] = np.array(indices, np.int32)
-        # An inverter keeps the mode and the last power limit of such a control even after the controls are off.
-        has_control = bool(engine.get_batch("invcontrol") or engine.get_batch("expcontrol"))
+        # An inverter keeps the mode and the last power limit of such a control even after it is off or disabled.
+        has_control = any(map(engine.get_object_count, ("invcontrol", "expcontrol")))
         has_power = values["p_cap_kw"] * values["temperature_factor"] > 0
         # Below the start of its proportional limit, the engine's inverter keeps whatever Q it had before.
         values["accepts_setpoints"] = has_power & (batch.get_floats("%pminkvarmax") <= 0) & (not has_control)

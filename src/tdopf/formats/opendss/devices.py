@@ -19,12 +19,12 @@ _SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
 _ROUNDED_TAP_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
 
 
-def select_controlled(engine: Engine, class_name: str) -> Batch:
-    """Return the elements of ``class_name`` under an enabled RegControl or CapControl."""
+def select_controlled(engine: Engine, class_name: str, *, is_enabled: bool = True) -> Batch:
+    """Return the elements of ``class_name`` under a RegControl or CapControl whose state is ``is_enabled``."""
     control_class, reference = (
         ("capcontrol", "capacitor") if class_name == "capacitor" else ("regcontrol", "transformer")
     )
-    controlled = set(engine.get_batch(control_class).get_references(reference))
+    controlled = set(engine.get_batch(control_class, is_enabled=is_enabled).get_references(reference))
     return Batch(class_name, [handle for handle in engine.get_batch(class_name).handles if handle in controlled])
 
 
@@ -108,11 +108,21 @@ def _align_tap_range(tap: float, tap_min: float, tap_max: float, tap_step: float
 
 def read_autotrans_taps(engine: Engine) -> tuple[tuple[str, int, float], ...]:
     """Return ``Circuit.autotrans_taps``."""
-    batch = select_controlled(engine, "autotrans")
+    batches = [select_controlled(engine, name, is_enabled=False) for name in ("transformer", "autotrans")]
     return tuple(
         (name, winding, tap)
+        for batch in (select_controlled(engine, "autotrans"), *batches)
         for index, name in enumerate(batch.get_names())
         for winding, tap in enumerate(batch.select_object(index).get_float_arrays("taps").tolist(), 1)
+    )
+
+
+def read_held_capacitor_states(engine: Engine) -> tuple[tuple[str, tuple[int, ...]], ...]:
+    """Return ``Circuit.held_capacitor_states``."""
+    batch = select_controlled(engine, "capacitor", is_enabled=False)
+    return tuple(
+        (name, tuple(batch.select_object(index).get_integer_arrays("states").tolist()))
+        for index, name in enumerate(batch.get_names())
     )
 
 

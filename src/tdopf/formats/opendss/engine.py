@@ -223,8 +223,8 @@ class Engine:
         """Return the number of objects of a class, with the disabled ones."""
         return lib.Obj_GetCount(self.context, get_schema().class_index[class_name])
 
-    def get_batch(self, class_name: str) -> Batch:
-        """Return the objects of a class, without the disabled ones."""
+    def get_batch(self, class_name: str, *, is_enabled: bool = True) -> Batch:
+        """Return the enabled objects of a class or, without ``is_enabled``, the disabled ones."""
         schema = get_schema()
         count = self.get_object_count(class_name)
         if count == 0:
@@ -232,8 +232,8 @@ class Engine:
         handles = ffi.unpack(lib.Obj_GetListPointer(self.context, schema.class_index[class_name]), count)
         batch = Batch(class_name, handles)
         if "enabled" in schema.properties[class_name]:
-            return batch.select_objects(batch.get_integers("enabled") != 0)
-        return batch
+            return batch.select_objects((batch.get_integers("enabled") != 0) == is_enabled)
+        return batch if is_enabled else Batch(class_name, [])
 
     def get_node_names(self) -> list[str]:
         pointer, dimensions = ffi.new("char***"), ffi.new("int32_t[4]")

@@ -116,6 +116,8 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
         name = circuit.elements.name[regulator.element_index].decode()
         yield from (format_tap_command(name, tap, winding) for winding, tap in regulator.other_taps or ())
     yield from (format_tap_command(name, tap, winding) for name, winding, tap in circuit.autotrans_taps or ())
+    for name, states in circuit.held_capacitor_states:  # ``switch_states`` has their terminals.
+        yield f"edit {quote_text(name)} states=[{' '.join(map(str, states))}]"
     if circuit.regulators or circuit.capacitors or circuit.autotrans_taps:
         yield from _format_devices(circuit, get_device_settings(circuit))
         yield SOLVE_AS_WRITTEN

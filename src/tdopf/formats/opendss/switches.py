@@ -1,6 +1,6 @@
 """The terminals that fuses, reclosers, relays and switch controls operate."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from tdopf.formats.opendss.allow_list import SWITCH_CLASSES
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, Handle, is_terminal_open
@@ -17,8 +17,8 @@ def _list_switches(engine: Engine) -> Iterator[tuple[Batch, Handle, int]]:
         yield from ((batch.select_object(index), *switch) for index, switch in enumerate(switches))
 
 
-def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
-    """Return the state of each switched terminal of a network element, and of each singular capacitor.
+def read_switch_states(engine: Engine, capacitor_names: Collection[str]) -> tuple[SwitchState, ...]:
+    """Return the state of each switched terminal of a network element, and of each of ``capacitor_names``.
 
     A singular matrix or an open load can trip any protection, so then those of loads and inverters count too.
     """
@@ -30,7 +30,7 @@ def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
     terminals = [(handle, terminal) for _, handle, terminal in _list_switches(engine)]
     capacitors, states = engine.get_batch("capacitor"), []
     for name, handle in zip(capacitors.get_names(), capacitors.handles, strict=True):
-        if name in engine.singular_capacitor_names:
+        if name in capacitor_names:
             terminals.append((handle, 1))
     for handle, terminal in terminals:
         if handle in class_names:
