@@ -309,6 +309,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
 [available-power-raises-minimum](available-power-raises-minimum.md),
+[back-fed-delta-load-has-no-verdict](back-fed-delta-load-has-no-verdict.md),
 [band-search-exceeds-budget](band-search-exceeds-budget.md),
 [band-search-omitted](band-search-omitted.md),
 [batch-counts-a-lost-study-twice](batch-counts-a-lost-study-twice.md),
@@ -341,6 +342,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [collection-after-a-restoration](collection-after-a-restoration.md),
 [collection-between-renewal-and-commit](collection-between-renewal-and-commit.md),
 [collection-drops-screening](collection-drops-screening.md),
+[comma-after-a-quoted-value](comma-after-a-quoted-value.md),
 [comparison-after-bus-insert](comparison-after-bus-insert.md),
 [comparison-of-padded-raw-branches](comparison-of-padded-raw-branches.md),
 [comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),

@@ -13,5 +13,6 @@ The record does not show that order: a token that was set again before its revoc
 **Rejected.** Not recording a repeated token as an earlier one covers only the retry. Comparing the order needs the time of each revocation, which snapshots lack.
 
 **Cost.** A restoration also replaces a token that was deliberately set again after a backup had recorded its rotation. The command says so.
+As with any replacement, the overlaps of that scope's other tokens end.
 
 **Test.** `test_restoration_replaces_a_revoked_token_that_was_set_twice` in `tests/service/test_token_propagation.py`.

@@ -94,7 +94,7 @@ def _run_copy(
         for path in report.repaired_files:
             click.echo(f"warning: {path} was damaged, and has been written again; check that disk", err=True)
         for scope in report.revoked_token_scopes:
-            message = f"the {scope} token of secrets/tokens.json had been rotated, and stays revoked"
+            message = f"the {scope} token in use had been rotated, and stays revoked"
             click.echo(f"warning: {message}; `tdopf cluster status --json` prints the new one", err=True)
     if omissions := list(_describe_omissions(report)):
         raise CommandError("\n".join([*omissions, "everything else was copied"]))
