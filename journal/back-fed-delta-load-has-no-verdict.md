@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the importer's fixes. 09ab128 says `infeasible`.
 
-**Symptom.** One conductor is open before a three-phase delta load of constant power. Without emergency limits, the case ends as `did not converge`. The reason
+**Symptom.** One conductor is open before a three-phase delta load of constant power. Without emergency limits, the case can end as `did not converge`. The reason
 names the nodes at 0.5 pu, but blames a floating neutral. No power flow meets the limits, so no result is lost.
 
 **Cause,** by reading. The open conductor floats like a neutral, and a [floating neutral prevents a verdict](verdict-ignores-unsearched-choices.md).

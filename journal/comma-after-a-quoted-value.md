@@ -7,8 +7,8 @@
 **Cause.** After a named value in quotes or brackets, the engine takes a delimiter only if it follows directly. After whitespace,
 the delimiter belongs to an empty token, and an empty value ends the command. `parse_parameters` skipped that whitespace.
 
-The test is derandomized, but Hypothesis also draws the constants of every imported source module. So its examples change with
-the source, and with the tests that ran earlier in the same process.
+The test is derandomized, but Hypothesis also draws the constants of every imported source module. So its examples changed with
+the source, and with the tests that ran earlier in the same process. `tests/conftest.py` now omits those constants.
 
 **Fix.** `parse_parameters` reads that delimiter as the engine does. The two agree on 1.6 million generated lines, of which 304 differed.
 

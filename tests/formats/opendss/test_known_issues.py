@@ -87,4 +87,4 @@ def test_open_load_with_its_own_neutral_node_is_imported(tmp_path):
 def test_back_fed_delta_load_is_infeasible(tmp_path):
     commands = "New Line.tap bus1=a bus2=b length=0.5\nNew Load.d bus1=b conn=delta kv=12.47 kw=30\nOpen Line.tap 1 2"
     with pytest.raises(InfeasibleError):
-        SolvedModel(tmp_path, commands)
+        SolvedModel(tmp_path, commands, voltage_min_pu=0.9, voltage_max_pu=1.1)
