@@ -464,6 +464,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [peak-missed-its-deadline](peak-missed-its-deadline.md),
 [piped-correction-refused](piped-correction-refused.md),
 [probe-read-as-success](probe-read-as-success.md),
+[races-in-cluster-tests](races-in-cluster-tests.md),
 [ramps-hide-a-small-deficit](ramps-hide-a-small-deficit.md),
 [rated-bus-tie](rated-bus-tie.md),
 [rating-scale-overloads-shared-breaker](rating-scale-overloads-shared-breaker.md),
@@ -523,6 +524,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [suspended-host-keeps-cached-marks](suspended-host-keeps-cached-marks.md),
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [suspended-host-serves-expired-results](suspended-host-serves-expired-results.md),
+[switch-command-with-an-empty-parameter](switch-command-with-an-empty-parameter.md),
 [terminal-limit-caps-curve](terminal-limit-caps-curve.md),
 [test-deletes-an-unindexed-blob](test-deletes-an-unindexed-blob.md),
 [token-generation-from-a-fast-clock](token-generation-from-a-fast-clock.md),

@@ -67,3 +67,13 @@ runs on an otherwise idle machine with 32 cores. Every run exited with 0.
 | Verification: p50, s | 0.31, 0.29, 0.31 | 0.39, 0.39, 0.39 |
 | Core-seconds per warm solve | 30.7, 29.1, 29.0 | 33.5, 33.8, 32.2 |
 | Core-seconds per interval, idle included | 63, 54, 54 | 93, 74, 75 |
+
+`real_day --as-found --feeders 2400 --seed 9501 --hours 18.75-19.5`, by the same method. All 27 forecasts of each commit were published. The host was busy during the first pair of runs.
+
+| Each run | 09ab128 | e215811 |
+|---|---|---|
+| Warm latency: p50, s | 6.2, 3.7, 3.7 | 16.4, 13.2, 13.5 |
+| Warm latency: maximum, s | 7.7, 6.0, 6.6 | 29.2, 23.7, 23.0 |
+| Warm iterations: p50; maximum | 20; 29 | 89; 155 |
+| Cold latency, s | 15.3, 11.8, 13.9 | 33.5, 40.0, 31.3 |
+| Core-seconds per warm interval | 120, 97, 97 | 333, 302, 299 |

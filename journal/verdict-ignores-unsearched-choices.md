@@ -18,6 +18,6 @@
 
 **Cost.** A true verdict of these kinds is withheld too, and has no table of violations.
 
-**Still open.** None of these cases is published. Storage with `%PminNoVars` has no Q; its false verdict is [fixed](storage-var-threshold-false-verdict.md).
+**Still open.** None of these cases is published. Storage with `%PminNoVars` has no Q; its false verdict is [fixed](storage-var-threshold-false-verdict.md), except [for a transmission limit](var-threshold-transmission-verdict.md).
 
 **Tests.** The last three in `tests/solver/test_verdict_causes.py`.

@@ -131,6 +131,22 @@ def test_bad_value_is_refused_with_its_cause(tmp_path, commands, message):
         read_script(locate_model(write_model(tmp_path, commands)))
 
 
+@pytest.mark.parametrize(
+    "line", ['Open object="Line.main" , term=2 , cond=1', "Close Line.main,,2", 'op Line.main "" 2']
+)
+def test_switch_command_with_an_empty_parameter_is_refused(tmp_path, line):
+    with pytest.raises(InputError, match=r"line 4: .*empty parameter"):
+        read_script(locate_model(write_model(tmp_path, line)))
+
+
+@pytest.mark.parametrize(
+    "text", ["Line.main , 2 , 1,", 'object="Line.main", term=2 , cond=1 ! ,, 3', "Line.main 2 1,, // 3"]
+)
+def test_switch_command_with_commas_is_forwarded(tmp_path, text):
+    command = read_script(locate_model(write_model(tmp_path, f"Open {text}"))).commands[-1]
+    assert [value.lower() for _, value, _ in parse_parameters(command)] == ["open", "line.main", "2", "1"]
+
+
 @pytest.mark.parametrize("phase_count", [1, 3])
 @pytest.mark.parametrize(("action", "load_count"), [("action=close", 2), ("\n~ Act=Open", 1)])
 def test_fuse_action_sets_the_state_of_every_phase(tmp_path, phase_count, action, load_count):

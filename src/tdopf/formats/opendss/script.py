@@ -18,7 +18,14 @@ from tdopf.formats.file_tree import FileTree, MissingFileError
 from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import get_schema
 from tdopf.formats.opendss.spellings import add_spellings
-from tdopf.formats.opendss.syntax import Parameter, enclose_value, find_name_index, parse_parameters, quote_text
+from tdopf.formats.opendss.syntax import (
+    Parameter,
+    count_values,
+    enclose_value,
+    find_name_index,
+    parse_parameters,
+    quote_text,
+)
 from tdopf.formats.text import CONTROL_CHARACTER, decode_text, fold_engine_case
 from tdopf.model.errors import InputError
 
@@ -195,7 +202,10 @@ class _ScriptReader:
         index = find_name_index(first.value.lower(), self._schema.commands)
         if index is None:
             raise InputError(f"unknown command {first.value[:80]!r}")
-        return self._translate_command(self._schema.commands[index], rest)
+        # Unlike an edit, these commands continue after an empty parameter, and read the others by their position.
+        if (command := self._schema.commands[index]) in ("open", "close") and count_values(line) > len(parameters):
+            raise InputError(f"command {command!r} has an empty parameter; separate its parameters with spaces only")
+        return self._translate_command(command, rest)
 
     def _translate_plain_line(self, line: str) -> str | None:
         """Return the command for a line that needs no parsing."""

@@ -2,6 +2,7 @@
 
 import re
 from functools import lru_cache
+from itertools import takewhile
 from typing import NamedTuple
 
 _CLOSING_QUOTES = {"(": ")", "[": "]", "{": "}", '"': '"', "'": "'", "": ""}
@@ -44,6 +45,12 @@ def parse_parameters(line: str) -> list[Parameter]:
         if has_name and quote and token["delimiter"] and token.start("delimiter") > token.end("token"):
             # After a named, quoted value and whitespace, the engine reads the delimiter as that of an empty token.
             tokens = _TOKEN.finditer(line, token.start("delimiter"))
+
+
+def count_values(line: str) -> int:
+    """Count the values before the comment of ``line``, with those that follow an empty one."""
+    tokens = takewhile(lambda token: token[0], _TOKEN.finditer(line.lstrip(" \t")))
+    return sum(token["delimiter"] != "=" and bool(_split_quote(token["token"])[0]) for token in tokens)
 
 
 @lru_cache(maxsize=4096)
