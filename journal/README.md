@@ -525,6 +525,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [suspended-host-serves-expired-results](suspended-host-serves-expired-results.md),
 [switch-command-with-an-empty-parameter](switch-command-with-an-empty-parameter.md),
+[switch-command-without-a-terminal](switch-command-without-a-terminal.md),
 [terminal-limit-caps-curve](terminal-limit-caps-curve.md),
 [test-deletes-an-unindexed-blob](test-deletes-an-unindexed-blob.md),
 [token-generation-from-a-fast-clock](token-generation-from-a-fast-clock.md),
