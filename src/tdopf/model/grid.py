@@ -6,6 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import Circuit
 from tdopf.model.control_costs import ControlCosts
 from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 
 
@@ -58,6 +59,7 @@ class GridSettings:
     generator_ramp_mw: FloatArray | None = None
     secondary_cost_scale: float = 0.0  # A model of format version 1 has none. The default of grid.toml is 1.
     emergency_limits: EmergencyLimits | None = None  # If set, a case is degraded instead of infeasible.
+    shortage: ShortagePolicy | None = None  # If set, load is shed instead.
 
 
 @dataclass(frozen=True, slots=True)

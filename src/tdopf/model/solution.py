@@ -14,6 +14,7 @@ class FeederSolution:
     device_setting: FloatArray
     device_is_held: BoolArray | None = None  # By the solver, although the case asks to optimize it. None: no device is.
     prices: FeederPrices | None = None
+    shed_fraction: float = 0.0  # From 0 to 1. The nominal P and Q of every load are multiplied by 1 - shed_fraction.
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,11 +31,14 @@ class TransmissionSolution:
     # [line, (MW taken at the from bus, MW delivered to the to bus, Mvar injected at each)], if there are DC lines.
     dc_line_power: FloatArray | None = None
     prices: TransmissionPrices | None = None
+    # Per bus, the MW + j Mvar of its own load that are shed: a fraction of ``compute_sheddable_load``, and exactly 0
+    # where the slack is inactive. None if no bus sheds load.
+    shed_mva: ComplexArray | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class SolveStatistics:
-    objective: float  # $/h, of generators and DERs, with their secondary costs.
+    objective: float  # $/h, of generators and DERs, with their secondary costs but without any penalty.
     master_iterations: int
     gather_rounds: int
     final_barrier: float

@@ -10,6 +10,7 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU
 from tdopf.model.emergency_limits import DEFAULT_OVERLOAD_PRICE_PER_MVAH, DEFAULT_VOLTAGE_PRICE_PER_PU_H
 from tdopf.model.errors import InputError
+from tdopf.model.shortage import DEFAULT_LOST_LOAD_PRICE_PER_MWH, DEFAULT_RESERVE_PRICE_PER_MWH
 
 CONFIGURATION_FILE = "grid.toml"
 
@@ -17,6 +18,7 @@ _NAME_RULE = "expected text of up to 64 letters, digits, '.', '_' and '-' that s
 
 _Voltage = Annotated[float, msgspec.Meta(gt=0, le=10)]
 _MoveCount = Annotated[int, msgspec.Meta(ge=0, le=1_000_000)]
+_ShortagePrice = Annotated[float, msgspec.Meta(ge=1, le=1e6)]
 
 
 class ItdConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -32,6 +34,12 @@ class EmergencyLimitsConfiguration(msgspec.Struct, frozen=True, forbid_unknown_f
     rating_scale: Annotated[float, msgspec.Meta(ge=1, le=10)]
     voltage_price_per_pu_h: Annotated[float, msgspec.Meta(ge=1e3, le=1e7)] = DEFAULT_VOLTAGE_PRICE_PER_PU_H
     overload_price_per_mvah: Annotated[float, msgspec.Meta(ge=10, le=1e5)] = DEFAULT_OVERLOAD_PRICE_PER_MVAH
+
+
+class ShortageConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    lost_load_price_per_mwh: _ShortagePrice = DEFAULT_LOST_LOAD_PRICE_PER_MWH
+    reserve_price_per_mwh: _ShortagePrice = DEFAULT_RESERVE_PRICE_PER_MWH
+    branch_overload_price_per_mvah: _ShortagePrice | None = None
 
 
 class GridConfiguration(msgspec.Struct, frozen=True):
@@ -56,6 +64,7 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     max_capacitor_moves: _MoveCount | None = None
     secondary_cost_scale: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 1.0
     emergency_limits: EmergencyLimitsConfiguration | None = None
+    shortage: ShortageConfiguration | None = None
 
 
 def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:

@@ -31,6 +31,7 @@ from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
 from tdopf.model.identifiers import SwitchingState, list_generator_aliases, select_usable_names
 from tdopf.model.islands import describe_unserved_load, resolve_islands
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 
 T = TypeVar("T")
@@ -293,6 +294,8 @@ class _DefinitionReader:
         values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
         if limits := self._configuration.emergency_limits:
             values["emergency_limits"] = EmergencyLimits(**structs.asdict(limits))
+        if shortage := self._configuration.shortage:
+            values["shortage"] = ShortagePolicy(**structs.asdict(shortage))
         with self._collect_problems():
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)

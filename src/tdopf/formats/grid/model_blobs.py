@@ -11,7 +11,7 @@ from tdopf.model.grid import Feeder, Grid, GridHeader
 
 T = TypeVar("T")
 
-MODEL_FORMAT_VERSION = 4
+MODEL_FORMAT_VERSION = 5
 
 # A blob is its magic bytes, one version byte and a MessagePack value.
 _FEEDER_MAGIC = b"TDOPFFDR"
@@ -31,11 +31,11 @@ def _decode_blob(
     if (version := view[len(magic)]) not in range(1, MODEL_FORMAT_VERSION + 1):
         raise ValueError(f"model format version {version} is not supported; expected at most {MODEL_FORMAT_VERSION}")
     payload = view[len(magic) + 1 :]
-    if version == MODEL_FORMAT_VERSION:
+    if not (migrations := [added_fields[later] for later in sorted(added_fields) if later > version]):
         return decode_value(payload, value_type)
     fields = decode_value(payload, dict)
-    for next_version in range(version + 1, MODEL_FORMAT_VERSION + 1):
-        add_fields(fields, added_fields.get(next_version, {}))
+    for migration in migrations:
+        add_fields(fields, migration)
     return decode_value(encode_value(fields), value_type)
 
 
