@@ -287,7 +287,7 @@ async def test_storage_counters_confirm_no_token_until_every_host_is_upgraded(cl
         rotation = rotate_token(decode_rotations([item])["read"], generate_tokens().read, 0, 0)
         assert await write_rotation(gateway.context.etcd, "read", rotation, item.mod_revision)
         restarted = SimpleNamespace(access=AccessControl(gateway.context))
-        with patch.object(gateway.context.directory, "are_hosts_upgraded", return_value=False):
+        with patch.object(gateway.context.directory, "have_hosts_reached", return_value=False):
             with disconnect_etcd(gateway):
                 assert await get_statuses(restarted, cluster.tokens.read) == [503]
             assert await get_statuses(restarted, cluster.tokens.read, rotation.token) == [401, 200]

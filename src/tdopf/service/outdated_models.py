@@ -9,7 +9,8 @@ from tdopf.service.state import Gateway
 async def check_model_is_current(gateway: Gateway, grid: GridRecord) -> None:
     """Raise ``ConflictError`` for a misread model, unless a host of an earlier release still prevents ``grid add``."""
     version = grid.model.blob_format_version
-    if version >= MODEL_FORMAT_VERSION or not gateway.context.directory.are_hosts_upgraded():
+    # Directory version 4 refused the models before version 4, and the upgrade from it must not admit them again.
+    if version >= MODEL_FORMAT_VERSION or not gateway.context.directory.have_hosts_reached(4 if version < 4 else 5):
         return
     if problem := await gateway.inputs.find_misreading(grid):
         raise ConflictError(

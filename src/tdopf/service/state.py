@@ -53,7 +53,7 @@ class Gateway:
     def __init__(self, context: NodeContext) -> None:
         self.context = context
         self.settings = context.config.get_settings("gateway", GatewaySettings)
-        self.catalog = Catalog(context.etcd, context.blobs, context.directory.are_hosts_upgraded)
+        self.catalog = Catalog(context.etcd, context.blobs, context.directory.have_hosts_reached)
         self.priority = PriorityControl(self.catalog)
         self._cases = CaseFinder(context, self.catalog)
         self.parsers = ParserPool()

@@ -255,7 +255,7 @@ async def test_replay_keeps_the_table_version_of_its_case(grid):
 
 @run_with_grid
 async def test_tables_get_a_version_that_the_previous_release_reads_until_every_host_is_upgraded(grid):
-    catalog = Catalog(grid.etcd, grid.blobs, are_hosts_upgraded=lambda: False)
+    catalog = Catalog(grid.etcd, grid.blobs, have_hosts_reached=lambda _: False)
     for accept in (catalog.accept_forecast, catalog.accept_study):
         assert (await grid.submit_case(0, accept=accept)).table_version == 2
 
@@ -263,7 +263,7 @@ async def test_tables_get_a_version_that_the_previous_release_reads_until_every_
 @run_with_grid
 async def test_case_that_never_started_is_not_replayed_until_every_host_is_upgraded(grid):
     case = await grid.catalog.withdraw_case(grid.id, (await grid.submit_case(0)).case_id)
-    catalog = Catalog(grid.etcd, grid.blobs, are_hosts_upgraded=lambda: False)
+    catalog = Catalog(grid.etcd, grid.blobs, have_hosts_reached=lambda _: False)
     with pytest.raises(errors.ConflictError, match="once every host is upgraded"):
         await catalog.accept_replay(grid.id, case.case_id, received_at=time.time(), deadline_seconds=60)
 

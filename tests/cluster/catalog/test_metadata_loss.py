@@ -172,7 +172,7 @@ async def test_lost_change_of_retention_expires_no_result(grid, tmp_path, field,
 
 async def test_change_of_retention_during_an_upgrade_survives_an_earlier_releases_write(grid):
     """Directory version 3 drops the fields that it does not know."""
-    catalog = Catalog(grid.etcd, grid.blobs, are_hosts_upgraded=lambda: False)
+    catalog = Catalog(grid.etcd, grid.blobs, have_hosts_reached=lambda _: False)
     assert (await catalog.update_policy(grid.name, result_retention_seconds=1e9)).retention_version == 0
 
 

@@ -116,7 +116,7 @@ async def test_replica_is_not_used_while_a_gateway_may_change_a_retention_period
     revision = await read_applied_revision(grid)
     await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
     with (
-        patch.object(grid.context.directory, "are_hosts_upgraded", return_value=False),
+        patch.object(grid.context.directory, "have_hosts_reached", return_value=False),
         isolate_finder(grid, revision) as finder,
         pytest.raises(EtcdUnavailableError),
     ):

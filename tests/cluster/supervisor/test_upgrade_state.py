@@ -1,11 +1,21 @@
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.config_exchange import send_config
 from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
+
+
+def test_common_version_of_the_previous_release_stays_in_effect_during_an_upgrade(tmp_path):
+    directory = ClusterDirectory(tmp_path)
+    directory.raise_common_format_version(4)
+    assert directory.have_hosts_reached(4)
+    assert not directory.are_hosts_upgraded()
+    directory.record_hosts_upgraded()
+    assert directory.are_hosts_upgraded()
 
 
 def test_upgrade_is_confirmed_only_once_every_host_has_answered(tmp_path):

@@ -43,6 +43,6 @@ async def read_current_marks(context: ClusterContext) -> dict[str, Mark]:
 
     Gateways of directory version 3 advance no counter, so the marks prove nothing until every host is upgraded.
     """
-    if not context.directory.are_hosts_upgraded():
+    if not context.directory.have_hosts_reached(4):
         raise StorageUnavailableError("the counters on the storage nodes are incomplete until every host is upgraded")
     return merge_stored_marks({}, await context.blobs.read_marks_of_every_group(READ_VERIFIED_MARKS))

@@ -21,7 +21,7 @@ from tdopf.model.errors import InputError
 logger = logging.getLogger(__name__)
 
 # Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
-DIRECTORY_FORMAT_VERSION = 4
+DIRECTORY_FORMAT_VERSION = 5
 _CONFIG_RESERVE_BYTES = 1 << 20
 
 
@@ -66,7 +66,7 @@ class ClusterDirectory:
         self._config: ClusterConfig | None = None
         self._config_version: tuple[int, int] | None = None
         self._last_check_time = 0.0
-        self._are_hosts_upgraded = False
+        self._common_format_version = 0
 
     def get_node_directory(self, node_name: str) -> Path:
         return self.nodes_directory / node_name
@@ -184,11 +184,15 @@ class ClusterDirectory:
         except (OSError, ValueError):
             return 0
 
+    def have_hosts_reached(self, version: int) -> bool:
+        """Return whether every host is known to have directory ``version`` or later. It never becomes false again."""
+        if self._common_format_version < version:
+            self._common_format_version = max(self._common_format_version, self.read_common_format_version())
+        return self._common_format_version >= version
+
     def are_hosts_upgraded(self) -> bool:
-        """Return whether every host is known to have ``DIRECTORY_FORMAT_VERSION``. It never becomes false again."""
-        if not self._are_hosts_upgraded:
-            self._are_hosts_upgraded = self.read_common_format_version() >= DIRECTORY_FORMAT_VERSION
-        return self._are_hosts_upgraded
+        """Return whether every host is known to run this release. A stored format uses ``have_hosts_reached``."""
+        return self.have_hosts_reached(DIRECTORY_FORMAT_VERSION)
 
     def record_hosts_upgraded(self) -> None:
         self.raise_common_format_version(DIRECTORY_FORMAT_VERSION)

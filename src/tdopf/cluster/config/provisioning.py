@@ -65,8 +65,7 @@ def _write_host_files(
     issue_certificate(authority, target, host_name, config.list_hostnames(host_name))
     write_durably(target.tokens_path, msgspec.json.encode(tokens))
     write_durably(target.host_name_path, f"{host_name}\n".encode())
-    if authority.are_hosts_upgraded():
-        target.record_hosts_upgraded()
+    target.raise_common_format_version(authority.read_common_format_version())
     for node in nodes:
         if is_new_cluster and node.role is Role.ETCD:
             create_directory(target.get_node_directory(node.name))

@@ -143,4 +143,4 @@ class NodeContext(ClusterContext):
 
     def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
         """An earlier release's ``cluster backup`` would silently omit what only the upgraded hosts store."""
-        return method is GET_STATUS or not self.directory.are_hosts_upgraded()
+        return method is GET_STATUS or not self.directory.have_hosts_reached(4)

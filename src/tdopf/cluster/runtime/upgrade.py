@@ -35,21 +35,18 @@ async def confirm_upgrade(context: ClusterContext, own_host_name: str | None = N
         asyncio.gather(*(fetch_version(host, GET_FORMAT_VERSION) for host in hosts)),
         asyncio.gather(*(fetch_version(host, GET_COMMON_FORMAT_VERSION) for host in hosts)),
     )
-    if max([min(own_versions, default=DIRECTORY_FORMAT_VERSION), *common_versions]) >= DIRECTORY_FORMAT_VERSION:
-        context.directory.record_hosts_upgraded()
+    version = max([min(own_versions, default=DIRECTORY_FORMAT_VERSION), *common_versions])
+    context.directory.raise_common_format_version(min(version, DIRECTORY_FORMAT_VERSION))
     return context.directory.are_hosts_upgraded()
 
 
 async def announce_upgrade(context: ClusterContext) -> bool:
-    """Send the result of ``confirm_upgrade`` to the supervisors; return whether it is true and one has recorded it.
+    """Send the hosts' common version to the supervisors; return whether it is this release's and one has recorded it.
 
     Hosts that were rebuilt from saved files have lost it, and cannot establish it again while any host is absent.
     """
-    if not await confirm_upgrade(context):
-        return False
+    is_upgraded = await confirm_upgrade(context)
     addresses = [host.address for host in context.config.hosts]
-    return bool(
-        await context.rpc.gather_replies(
-            addresses, RECORD_UPGRADE, DIRECTORY_FORMAT_VERSION, _ANNOUNCEMENT_TIMEOUT_SECONDS
-        )
-    )
+    version = context.directory.read_common_format_version()
+    replies = await context.rpc.gather_replies(addresses, RECORD_UPGRADE, version, _ANNOUNCEMENT_TIMEOUT_SECONDS)
+    return is_upgraded and bool(replies)

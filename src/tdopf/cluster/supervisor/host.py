@@ -144,7 +144,7 @@ class Supervisor:
         return {node.name: TOKEN_REPLACEMENT_PROBLEM for node in gateways if is_pending}
 
     def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
-        return method not in _UNSAFE_LEGACY_METHODS or not self._directory.are_hosts_upgraded()
+        return method not in _UNSAFE_LEGACY_METHODS or not self._directory.have_hosts_reached(4)
 
     def _set_stopped(self, node_name: str, *, is_stopped: bool) -> Awaitable[None]:
         # A node that started from a cached configuration would be restarted a moment after it reports ready.
