@@ -94,6 +94,11 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
         (squared_flow,) = program.apply_function(SQUARED_MAGNITUDE, [variables["flow_p"], variables["flow_q"]])
     rating = np.tile(network.branches.rating_mva[branch_indices], 2) / base_mva
     program.add_constraints(squared_flow[rating < np.inf], lower=-np.inf, upper=rating[rating < np.inf] ** 2)
+    if network.branches.max_mva_per_pu is not None:
+        current = network.branches.max_mva_per_pu[branch_indices].T.ravel() / base_mva
+        ends = np.flatnonzero(current < np.inf)
+        allowed = scale_rows(current[ends] ** 2, squared_voltage[own_bus[ends]])
+        program.add_constraints(squared_flow[ends], -allowed, lower=-np.inf, upper=0)
     if use_flow_variables:
         program.bound_variables("flow_p", -rating, rating)
         program.bound_variables("flow_q", -rating, rating)

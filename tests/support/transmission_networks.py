@@ -170,6 +170,14 @@ def add_outages(network):
     return update_rows(network, "generators", 0, in_service=False)
 
 
+def add_current_limits(network):
+    """Most branches have only current limits, which differ by end. Every fourth also has a rating in MVA."""
+    index = np.arange(len(network.branches.rating_mva))
+    limits = np.column_stack([np.where(index % 5 == 1, np.inf, 52.0), np.where(index % 2, 50.0, 60.0)])
+    rating_mva = np.where(index % 4 == 0, 56.0, np.inf)
+    return replace(network, branches=replace(network.branches, rating_mva=rating_mva, max_mva_per_pu=limits))
+
+
 def add_island(network, island=None):
     island, bus_count = island or create_network(seed=1), len(network.buses.number)
     tables = {}

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.branch_ratings import override_ratings
 from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
@@ -228,8 +229,10 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
         voltage_min_pu=override_values(buses.voltage_min_pu, bus_columns.get("voltage_min_pu")),
         voltage_max_pu=override_values(buses.voltage_max_pu, bus_columns.get("voltage_max_pu")),
     )
-    rating_mva = branches.rating_mva * override_values(1.0, branch_columns.get("rating_scale"))
-    branches = replace(branches, rating_mva=override_values(rating_mva, branch_columns.get("rating_mva")))
+    unstated = np.full(len(branches.from_index), np.nan)
+    branches = override_ratings(
+        branches, *(branch_columns.get(name, unstated) for name in ("rating_scale", "rating_mva"))
+    )
     return replace(network, buses=buses, generators=generators, branches=branches)
 
 

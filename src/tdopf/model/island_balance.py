@@ -7,6 +7,7 @@ from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.branch_ratings import get_current_limits
 from tdopf.model.capability import compute_capability_lines, compute_curve_slopes, interpolate_curve
 from tdopf.model.converter_limits import list_voltage_dependent_limits
 from tdopf.model.transmission import TransmissionNetwork
@@ -111,7 +112,11 @@ class _BalanceProblem:
         ]
         self._linear = sparse.vstack([rows for rows, _ in linear_rows], format="csr")
         rating_pu = np.tile(branches.rating_mva[links], 2) / base_mva
+        current_pu = get_current_limits(branches)[links].T.ravel() / base_mva
+        self._current_ends = np.flatnonzero(np.isfinite(current_pu))
+        self._allowed_flow = _scale_rows(current_pu[self._current_ends], self._end_bus[self._current_ends])  # Times V.
         limits = [np.zeros((2, 2 * count)), np.array([-rating_pu, rating_pu])]
+        limits.append(np.tile([[-np.inf], [0.0]], len(self._current_ends)))
         self._lower, self._upper = np.hstack(limits + [np.array(pair) for _, pair in linear_rows])
 
     def compute_violations(self, x: FloatArray) -> tuple[FloatArray, sparse.csr_array]:
@@ -128,8 +133,11 @@ class _BalanceProblem:
         mismatch = end_bus.T @ flow + self._shunt_pu * magnitude**2 + self._load_pu - self._injection @ x
         d_mismatch = end_bus.T @ d_flow + _scale_rows(2 * self._shunt_pu * magnitude, d_magnitude) - self._injection
         d_loading = _scale_rows(np.exp(-1j * np.angle(flow)), d_flow).real
-        values = np.concatenate([mismatch.real, mismatch.imag, abs(flow), self._linear @ x])
-        jacobian = sparse.vstack([d_mismatch.real, d_mismatch.imag, d_loading, self._linear], format="csr")
+        overcurrent = abs(flow[self._current_ends]) - self._allowed_flow @ magnitude
+        d_overcurrent = sparse.csr_array(d_loading)[self._current_ends] - self._allowed_flow @ d_magnitude
+        values = np.concatenate([mismatch.real, mismatch.imag, abs(flow), overcurrent, self._linear @ x])
+        blocks = [d_mismatch.real, d_mismatch.imag, d_loading, d_overcurrent, self._linear]
+        jacobian = sparse.vstack(blocks, format="csr")
         is_active = ~((self._lower < values) & (values < self._upper))
         excess, jacobian = (values - values.clip(self._lower, self._upper))[is_active], jacobian[is_active]
         for p_index, q_index, points in self._curves:

@@ -132,6 +132,12 @@ class Branches:
     # a reactor on its side of the breaker, or its own admittance if only that end is connected.
     bus_shunt_mva: ComplexArray | None = None
     bus_load_mva: ComplexArray | None = None  # Likewise, the part of each bus's load on its side of the breaker.
+    # [branch, (from, to)]: the limit on each end's current, in MVA at 1 pu, so |S| <= V * max_mva_per_pu. It applies
+    # together with rating_mva, and the two are rating A. None if no branch has one.
+    max_mva_per_pu: FloatArray | None = None
+    # [branch, (B, C)]: rating_mva of the emergency ratings, which select_rating reads. None if they are rating A.
+    emergency_rating_mva: FloatArray | None = None
+    emergency_mva_per_pu: FloatArray | None = None  # [branch, (B, C), (from, to)]: their max_mva_per_pu, or None.
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,7 @@ from tdopf.formats.result.decoding import convert_columns, decode_transmission_s
 from tdopf.formats.result.encoding import encode_columns
 from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE, decode_table
 from tdopf.formats.result.identities import encode_branch_identities
+from tdopf.model.branch_ratings import compute_end_limits, select_most_loaded_ends
 from tdopf.model.generator_identity import list_branch_identities
 from tdopf.model.grid import GridHeader
 from tdopf.model.result import BUS_PRICE_SCHEMA, LIMIT_PRICE_SCHEMA, LIMITS_SCHEMA, Columns, Schema
@@ -51,7 +52,9 @@ def _decode_columns(data: bytes, schema: Schema) -> Columns:
 def _build_branch_columns(network: TransmissionNetwork, solution: TransmissionSolution, limits: Columns) -> Columns:
     branches, numbers = network.branches, network.buses.number
     from_mva, to_mva = compute_branch_flows(network, solution)
-    rating_mva = np.where(np.isfinite(branches.rating_mva), branches.rating_mva, np.nan)
+    limits_mva = compute_end_limits(branches, solution.voltage_pu)
+    flow_mva, rating_mva = select_most_loaded_ends(np.abs([from_mva, to_mva]).T, limits_mva)
+    rating_mva = np.where(np.isfinite(rating_mva), rating_mva, np.nan)
     shadow_price, rows = np.zeros(len(rating_mva)), limits["limit"] == b"apparent_power_max"
     shadow_price[split_element_names(limits["element"][rows])[1] - 1] = limits["shadow_price"][rows]
     return {
@@ -65,6 +68,6 @@ def _build_branch_columns(network: TransmissionNetwork, solution: TransmissionSo
         "loss_mw": from_mva.real + to_mva.real,
         "loss_mvar": from_mva.imag + to_mva.imag,
         "rating_mva": rating_mva,
-        "loading": np.maximum(abs(from_mva), abs(to_mva)) / rating_mva,
+        "loading": flow_mva / rating_mva,
         "shadow_price": shadow_price,
     }

@@ -63,7 +63,7 @@ def check_transmission(
     _check_generators(findings, network, solution)
     _check_reactive_capability(findings, network.generators, solution, network.base_mva)
     _check_units(findings, network.generators, solution.generator_p_mw, network.base_mva)
-    _check_branches(findings, network.branches, solution.angle_deg, flows, network.base_mva)
+    _check_branches(findings, network.branches, solution, flows, network.base_mva)
     if network.dc_lines is not None:
         _check_dc_lines(findings, network.dc_lines, _get_dc_line_power(solution), network.base_mva)
         _check_converter_currents(findings, network.dc_lines, solution, network.base_mva)
@@ -192,14 +192,18 @@ def _check_converter_currents(
 def _check_branches(
     findings: Findings,
     branches: Branches,
-    angle_deg: FloatArray,
+    solution: TransmissionSolution,
     flows: tuple[ComplexArray, ComplexArray],
     base_mva: float,
 ) -> None:
     active = branches.in_service
     names = Elements(np.flatnonzero(active) + 1, "branch.")
-    flow_mva = np.maximum(np.abs(flows[0]), np.abs(flows[1]))[active]
-    findings.check_bounds(names, "apparent_power", flow_mva, (None, branches.rating_mva[active]), "MVA", base=base_mva)
-    difference = (angle_deg[branches.from_index] - angle_deg[branches.to_index])[active]
+    flow_mva, limit_mva = np.abs(flows)[:, active], np.tile(branches.rating_mva[active], (2, 1))
+    if branches.max_mva_per_pu is not None:
+        end_pu = solution.voltage_pu[np.array([branches.from_index[active], branches.to_index[active]])]
+        limit_mva = np.fmin(limit_mva, branches.max_mva_per_pu[active].T * end_pu)
+    worst = (flow_mva - limit_mva).argmax(axis=0), np.arange(active.sum())  # The end with the smaller margin.
+    findings.check_bounds(names, "apparent_power", flow_mva[worst], (None, limit_mva[worst]), "MVA", base=base_mva)
+    difference = (solution.angle_deg[branches.from_index] - solution.angle_deg[branches.to_index])[active]
     bounds = (branches.angle_min_deg[active], branches.angle_max_deg[active])
     findings.check_bounds(names, "angle_difference", difference, bounds, "deg", base=_DEGREES_PER_RADIAN)

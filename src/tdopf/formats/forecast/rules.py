@@ -12,6 +12,7 @@ from tdopf.formats.tables.reader import ColumnKind
 from tdopf.formats.tables.threads import map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.branch_ratings import find_rated_branches
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.feeder_limits import describe_empty_band
@@ -253,7 +254,7 @@ def check_rating_scales(
     branch_rows = selected_row[positions]
     is_named = ~np.isnan(rating_scale[positions]) & (rows.target[branch_rows] == branches)
     problems.add_where(
-        is_named & np.isinf(index.header.transmission.branches.rating_mva),
+        is_named & ~find_rated_branches(index.header.transmission.branches),
         lambda k: f"{rows.describe_row(int(branch_rows[k]))}: the branch has no rating to scale; give rating_mva",
     )
 

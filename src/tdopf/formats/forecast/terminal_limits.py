@@ -15,9 +15,6 @@ _LISTED_GENERATOR_COUNT = 8
 
 def apply_shared_limits(network: TransmissionNetwork) -> TransmissionNetwork:
     """Lower the limits of the elements that share a closed switch once one of them has returned."""
-    if (max_rating_mva := network.branches.max_rating_mva) is not None:
-        rating_mva = np.minimum(network.branches.rating_mva, max_rating_mva)
-        network = replace(network, branches=replace(network.branches, rating_mva=rating_mva))
     if (shared := network.shared_limits) is None:
         return network
     buses, generators, bus_count = network.buses, network.generators, len(network.buses.number)

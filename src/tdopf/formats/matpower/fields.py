@@ -33,7 +33,7 @@ CAPABILITY_COLUMNS = COLUMNS["gen"][10:16]
 _COLUMNS_WITHOUT_EFFECT = {
     "bus": "area Vm Va zone lam_P lam_Q mu_Vmax mu_Vmin",
     "gen": "Pg Qg Vg mBase ramp_agc ramp_10 ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
-    "branch": "rateB rateC Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
+    "branch": "Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
     "dcline": "Pf Pt Qf Qt Vf Vt mu_Pmin mu_Pmax mu_QminF mu_QmaxF mu_QminT mu_QmaxT",
 }
 

@@ -215,6 +215,11 @@ def _build_branches(branch: Matrix, buses: Buses) -> Branches:
     branch.report_rows(branch["fbus"] == branch["tbus"], "both ends are on the same bus")
     branch.report_rows(~(branch["rateA"] >= 0), "rateA is {rateA}; expected a positive number, or 0 for no limit")
     branch.report_rows(branch["ratio"] < 0, "ratio is {ratio}; expected a positive number, or 0 for a line")
+    ratings_mva = [np.where(branch["rateA"] == 0, np.inf, branch["rateA"])]
+    for name in ("rateB", "rateC"):
+        branch.report_rows(branch[name] < 0, f"{name} is {{{name}}}; expected a positive number, or 0 for none")
+        ratings_mva.append(np.where(branch[name] > 0, branch[name], ratings_mva[-1]))
+    has_emergency_rating = ((branch["rateB"] > 0) | (branch["rateC"] > 0)).any()
     is_unlimited = (branch["angmin"] == 0) & (branch["angmax"] == 0)
     return Branches(
         from_index=from_index,
@@ -225,7 +230,8 @@ def _build_branches(branch: Matrix, buses: Buses) -> Branches:
         charging_pu=branch["b"],
         tap_ratio=np.where(branch["ratio"] == 0, 1.0, branch["ratio"]),
         shift_deg=branch["angle"],
-        rating_mva=np.where(branch["rateA"] == 0, np.inf, branch["rateA"]),
+        rating_mva=ratings_mva[0],
+        emergency_rating_mva=np.column_stack(ratings_mva[1:]) if has_emergency_rating else None,
         angle_min_deg=np.where(is_unlimited | (branch["angmin"] <= -UNLIMITED_ANGLE_DEG), -np.inf, branch["angmin"]),
         angle_max_deg=np.where(is_unlimited | (branch["angmax"] >= UNLIMITED_ANGLE_DEG), np.inf, branch["angmax"]),
     )

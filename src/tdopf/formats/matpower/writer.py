@@ -13,6 +13,7 @@ from tdopf.formats.matpower.costs import build_cost_matrix, build_gencost
 from tdopf.formats.matpower.fields import CAPABILITY_COLUMNS, COLUMNS, REQUIRED_COLUMN_COUNTS
 from tdopf.formats.matpower.reader import ISOLATED_BUS, PQ_BUS, PV_BUS, REFERENCE_BUS, UNLIMITED_ANGLE_DEG
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
+from tdopf.model.branch_ratings import RATING_NAMES, compute_end_limits, select_rating
 from tdopf.model.converter_limits import freeze_reactive_ranges
 from tdopf.model.curve_fitting import fit_capability_lines
 from tdopf.model.solution import TransmissionSolution
@@ -47,7 +48,7 @@ def format_matpower(
             f"function mpc = {function_name}\nmpc.version = '2';\nmpc.baseMVA = {_format_number(network.base_mva)};\n",
             _format_columns("bus", _build_bus_columns(network, solution)),
             _format_columns("gen", _build_generator_columns(network, solution)),
-            _format_columns("branch", _build_branch_columns(network, branch_flows_mva)),
+            _format_columns("branch", _build_branch_columns(network, solution, branch_flows_mva)),
             _format_matrix("gencost", _COST_COLUMNS, build_gencost(network.generators)),
             *_format_dc_lines(network, solution),
         )
@@ -119,14 +120,23 @@ def _build_generator_columns(
 
 
 def _build_branch_columns(
-    network: TransmissionNetwork, flows_mva: tuple[ComplexArray, ComplexArray] | None
+    network: TransmissionNetwork,
+    solution: TransmissionSolution | None,
+    flows_mva: tuple[ComplexArray, ComplexArray] | None,
 ) -> dict[str, ArrayLike]:
     branches, number = network.branches, network.buses.number
     is_line = (branches.tap_ratio == 1) & (branches.shift_deg == 0)
     columns: dict[str, ArrayLike] = _fill_required_columns("branch", 0)
     columns.update(fbus=number[branches.from_index], tbus=number[branches.to_index], status=branches.in_service)
     columns.update(r=branches.resistance_pu, x=branches.reactance_pu, b=branches.charging_pu)
-    columns.update(rateA=np.where(np.isinf(branches.rating_mva), 0, branches.rating_mva))
+    for name in RATING_NAMES[: 1 if branches.emergency_rating_mva is None else None]:
+        # The format has one rating for both ends: the lower, unless the other end uses more of its own limit.
+        limits_mva = compute_end_limits(
+            select_rating(branches, name), None if solution is None else solution.voltage_pu
+        )
+        used_mva = 0.0 if flows_mva is None else np.minimum(np.abs(flows_mva).T, limits_mva).max(axis=1)
+        rating_mva = np.maximum(limits_mva.min(axis=1), used_mva)
+        columns[f"rate{name}"] = np.where(np.isinf(rating_mva), 0, rating_mva)
     columns.update(ratio=np.where(is_line, 0, branches.tap_ratio), angle=branches.shift_deg)
     columns.update(angmin=np.maximum(branches.angle_min_deg, -UNLIMITED_ANGLE_DEG))
     columns.update(angmax=np.minimum(branches.angle_max_deg, UNLIMITED_ANGLE_DEG))

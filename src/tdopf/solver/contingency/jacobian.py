@@ -77,10 +77,10 @@ def update_jacobian(
 
 @compile_kernel
 def compute_branch_flows(model: Formulation, x: FloatArray, mutual: ComplexArray) -> FloatArray:
-    """Return the larger apparent power of each branch's two ends, per unit."""
-    squares = np.zeros(len(mutual) // 2)
+    """Return [branch, (from, to)]: the apparent power, per unit."""
+    squares = np.zeros((len(mutual) // 2, 2))
     for terminal, bus in enumerate(model.terminal_bus):
         near, far = x[2 * bus + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
         power = compute_terminal_power(model.self_admittance[terminal], mutual[terminal], near, far)[0]
-        squares[terminal >> 1] = max(squares[terminal >> 1], power.real**2 + power.imag**2)
+        squares[terminal >> 1, terminal & 1] = power.real**2 + power.imag**2
     return np.sqrt(squares)

@@ -38,7 +38,7 @@ class PowerFlowCase:
 @dataclass(frozen=True, slots=True)
 class PowerFlowSolution:
     voltage_pu: FloatArray
-    branch_flow_pu: FloatArray
+    branch_flow_pu: FloatArray  # [branch, (from, to)]
     slack_pu: float  # The generation beyond the scheduled one.
 
 

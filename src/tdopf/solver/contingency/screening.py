@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.branch_ratings import compute_end_limits, select_most_loaded_ends
 from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
 from tdopf.model.converter_limits import compute_lowest_voltages, compute_reactive_ranges, list_voltage_dependent_limits
@@ -35,7 +36,9 @@ class OutageScreener:
         x = np.column_stack([np.radians(point.solution.angle_deg), self._base_voltage_pu]).ravel()
         mutual = np.empty(len(model.terminal_bus), complex)
         evaluate_balance(TaskRunner(), self._model, x, mutual, np.empty_like(model.load))
-        self._base_flow_mva = compute_branch_flows(self._model, x, mutual) * self._network.base_mva
+        flow_mva = compute_branch_flows(self._model, x, mutual) * self._network.base_mva
+        limits_mva = compute_end_limits(self._network.branches, self._base_voltage_pu)
+        self._base_flow_mva = select_most_loaded_ends(flow_mva, limits_mva)[0]
         self._solver = PowerFlowSolver(self._model, x, options)
 
     def screen_outage(self, outage: Outage) -> OutageResult:
@@ -128,9 +131,10 @@ class OutageScreener:
                 element = f"{prefix}.{numbers[row]}"
                 violations.append(OutageViolation(element, limit, value, bound, unit, base_value, row_severity))
 
-        flow_mva = solution.branch_flow_pu * self._network.base_mva * is_energised[branches.from_index]
-        severity = (flow_mva / branches.rating_mva - 1) / options.reported_overload
-        columns = (flow_mva, branches.rating_mva, self._base_flow_mva)
+        flow_mva = solution.branch_flow_pu * (self._network.base_mva * is_energised[branches.from_index, None])
+        flow_mva, rating_mva = select_most_loaded_ends(flow_mva, compute_end_limits(branches, solution.voltage_pu))
+        severity = (flow_mva / rating_mva - 1) / options.reported_overload
+        columns = (flow_mva, rating_mva, self._base_flow_mva)
         add_violations("branch", np.arange(1, len(flow_mva) + 1), "apparent_power_max", "MVA", severity, *columns)
         voltage, lines = solution.voltage_pu, self._point.network.dc_lines
         lines = lines and replace(lines, in_service=is_running[~self._sources.is_generator].reshape(2, -1)[0])
