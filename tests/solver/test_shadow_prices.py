@@ -68,6 +68,9 @@ def relax_limit(network, element, limit):
     """Return the relaxed network, and the step."""
     (kind, number), (quantity, side) = element.split("."), limit.rsplit("_", 1)
     row, sign = int(number) - (101 if kind == "bus" else 1), 1 if side == "max" else -1
+    if kind == "branch" and quantity == "apparent_power" and (branches := network.branches).max_mva_per_pu is not None:
+        end_pu = solve_transmission(network).solution.voltage_pu[[branches.from_index[row], branches.to_index[row]]]
+        network = shift_rows(network, "branches", "max_mva_per_pu", row, 0.01 / end_pu)
     generators = network.generators
     is_compensator = quantity == "q" and generators.nominal_q_mvar is not None and generators.q_voltage_exponent[row]
     if is_compensator or quantity in ("apparent_power_from", "apparent_power_to"):

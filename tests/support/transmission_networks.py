@@ -225,6 +225,7 @@ NETWORK_VARIANTS = {
     "all_generator_features": lambda network: add_piecewise_costs(
         add_reactive_costs(add_capability_curves(add_dispatchable_load(network)))
     ),
+    "current_limits": add_current_limits,
     "dc_lines": lambda network: add_dc_lines(NETWORK_VARIANTS["all_generator_features"](network)),
     "polygons": add_polygons,
     "unit_maximum": add_units,

@@ -25,7 +25,15 @@ def solve_network(network, warm_start=None):
     return solve_two_stage(network, [], [], SerialPool([]), warm_start=warm_start)
 
 
-def test_omitted_limit_that_binds_at_the_optimum_is_added(network, monkeypatch):
+def convert_ratings_to_currents(network):
+    rating_mva = network.branches.rating_mva
+    limits = {"rating_mva": np.full_like(rating_mva, np.inf), "max_mva_per_pu": np.column_stack([rating_mva] * 2)}
+    return replace(network, branches=replace(network.branches, **limits))
+
+
+@pytest.mark.parametrize("limits_currents", [False, True])
+def test_omitted_limit_that_binds_at_the_optimum_is_added(network, monkeypatch, limits_currents):
+    network = convert_ratings_to_currents(network) if limits_currents else network
     # Even a limit at 99% is omitted, so that a change of offers makes one bind.
     monkeypatch.setattr(limit_screening, "_KEPT_LOADING", 0.99)
     monkeypatch.setattr(limit_screening, "_TRIGGER_LOADING", 0.995)
@@ -50,7 +58,9 @@ def test_result_is_independent_of_the_thread_count(network, monkeypatch):
     assert (result.statistics, result.warm_start) == (expected.statistics, expected.warm_start)
 
 
-def test_constraint_curvature_equals_the_second_difference_of_the_residuals(network):
+@pytest.mark.parametrize("limits_currents", [False, True])
+def test_constraint_curvature_equals_the_second_difference_of_the_residuals(network, limits_currents):
+    network = convert_ratings_to_currents(network) if limits_currents else network
     master, length = problem.MasterProblem(network), 0.5
     start = build_cold_start(master)
     direction = replace(start, x=np.random.default_rng(0).normal(0, 0.1, len(start.x)))

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.transmission.constraints.angles import AngleLimits
 from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterProblem, Softness
@@ -14,6 +15,7 @@ from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, cre
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
 VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
 VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons", "voltage_dependent_limits"]
+VARIANTS += ["current_limits"]
 
 
 def take_step(iterate, direction, primal_length, dual_length):
@@ -104,8 +106,8 @@ def test_step_lengths_stop_at_the_fraction(point):
 def test_refined_direction_is_finite_between_opposite_active_limits(dual_step):
     """No step relieves both angle limits of a branch, and their slacks are lost in rounding."""
     problem = MasterProblem(create_network())
-    model, iterate = problem.formulation, build_cold_start(problem)
-    rows = model.angle_start + np.flatnonzero(model.angle_terminal >> 1 == 0)
+    (angles, angle_rows), iterate = problem.constraints.get_family(AngleLimits), build_cold_start(problem)
+    rows = angle_rows.start + np.flatnonzero(angles.terminal >> 1 == 0)
     iterate.s[rows], iterate.z[rows] = 1e-30, 1e6
     system = NewtonSystem(problem.evaluate_point(iterate))
     direction = MasterIterate(*map(np.zeros_like, (iterate.x, iterate.y, iterate.s, iterate.z)))

@@ -103,3 +103,11 @@ def test_warm_start_is_discarded_when_its_rows_belong_to_other_buses():
     swapped = update_rows(network, "generators", [0, 2], bus_index=network.generators.bus_index[[2, 0]])
     assert solve_transmission(network, warm_start).statistics.warm_started
     assert not solve_transmission(swapped, warm_start).statistics.warm_started
+
+
+def test_verdict_names_a_current_limit_in_mva_at_the_solved_voltage():
+    network = NETWORK_VARIANTS["current_limits"](create_network())
+    network = update_rows(network, "branches", LEAF_BRANCH, max_mva_per_pu=10.0)
+    with pytest.raises(InfeasibleError, match=r"branch\.1 .* above the current limit of 10\.[3-6]\d* MVA") as error:
+        solve_transmission(network)
+    assert b"apparent_power_max" in error.value.violations[""].limit

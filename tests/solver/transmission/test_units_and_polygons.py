@@ -8,6 +8,7 @@ import pytest
 from tdopf.model.island_balance import has_feasible_power_flow
 from tdopf.model.transmission import UnitRange
 from tdopf.solver.interface import InfeasibleError
+from tdopf.solver.transmission.constraints.segments import CurveSegments
 from tdopf.solver.transmission.polygons import list_side_inequalities
 from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.start import build_cold_start
@@ -95,12 +96,12 @@ def test_inequalities_of_a_random_side_describe_it_exactly():
 
 def test_slack_follows_its_segment_across_a_reflex_corner():
     problem = MasterProblem(create_network_with_polygon(0, "reflex_corner"))
-    start, rows = build_cold_start(problem), slice(problem.formulation.segment_start, problem.formulation.unit_start)
+    start, rows = build_cold_start(problem), problem.constraints.get_family(CurveSegments)[1]
     start.generation[0, :2] = 0.9, 0.0
     start.s[rows] = problem.evaluate_point(start).inequality[rows]
     point, end = problem.evaluate_point(start), start.copy()
     end.generation[0, 0] += 0.15
-    end.s[rows] -= 0.15 * point.formulation.segment_slope[:, 0]
+    end.s[rows] -= 0.15 * point.constraints.get_family(CurveSegments)[0].lines.slope[:, 0]
     np.testing.assert_allclose(reset_piece_slacks(problem.evaluate_point(end)).slack_residual[rows], [0, 0], atol=1e-12)
 
 

@@ -101,7 +101,7 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
         error=float(stationarity.sum() + abs(master.y * point.balance).sum() + feeder_errors.sum() / base_mva),
         loss_gain=-float(master.y.sum()),
         balance_penalty=point.softness.balance * float(np.square(master.y).sum()),
-        limit_penalty=point.softness.limits * float(np.square(master.z[point.problem.formulation.angle_start :]).sum()),
+        limit_penalty=point.softness.limits * float(np.square(master.z[point.constraints.mark_soft_rows()]).sum()),
         redispatch_gain=_compute_redispatch_gain(point),
         feeder_gains=feeder_gains / base_mva,
         boundary_mismatch=iterate.residuals.mismatch,

@@ -21,6 +21,7 @@ from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission.constraints.angles import AngleLimits
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterProblem
 from tdopf.solver.transmission.report import list_violated_limits
@@ -77,7 +78,7 @@ def _find_certificate(
             iterate, observe, dispatch, barrier, limit_softness_ratio, ignores_feeder_limits=ignores_feeder_limits
         )
         end_angles = iterate.master.angle[iterate.problem.formulation.terminal_bus].reshape(-1, 2)
-        differences = np.ptp(end_angles[iterate.problem.formulation.angle_terminal >> 1], axis=1)
+        differences = np.ptp(end_angles[iterate.problem.constraints.get_family(AngleLimits)[0].terminal >> 1], axis=1)
         if not certificate or (differences <= np.pi).all():
             return certificate
         dispatch = iterate.master.generation[:, 0].copy()

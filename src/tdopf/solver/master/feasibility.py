@@ -80,8 +80,8 @@ def minimize_violations(
 
 def _compute_limit_excess(iterate: CoupledIterate) -> float:
     """Return the largest excess of a branch limit that remains after the next Newton step."""
-    master, start = iterate.master, iterate.problem.formulation.angle_start
-    return float((iterate.point.softness.limits * master.z[start:] - master.s[start:]).max(initial=0.0))
+    master, is_soft = iterate.master, iterate.problem.constraints.mark_soft_rows()
+    return float((iterate.point.softness.limits * master.z - master.s)[is_soft].max(initial=0.0))
 
 
 def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:

@@ -10,8 +10,9 @@ import numpy as np
 
 from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.transmission.formulation import Formulation
-from tdopf.solver.transmission.problem import MasterPoint, compute_max_norm
+from tdopf.solver.transmission.constraints.catalog import Constraints
+from tdopf.solver.transmission.constraints.family import SoftFamily
+from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, compute_max_norm
 from tdopf.solver.units import PRICE_SCALE
 
 
@@ -42,21 +43,22 @@ def is_violation_within_mismatch(certificate: Certificate, options: SolverOption
     return bool(certificate.feeder_violations[penalties.argmax()] < certificate.boundary_mismatch)
 
 
-def shift_constraints(point: MasterPoint, options: SolverOptions) -> Formulation:
-    """Return the full formulation with each load and branch limit relaxed in proportion to its multiplier at ``point``.
+def shift_constraints(point: MasterPoint, options: SolverOptions) -> MasterProblem:
+    """Return the whole problem with each load and branch limit relaxed in proportion to its multiplier at ``point``.
 
     Diverging multipliers are proportional to the least violations. No shift exceeds half of ``feasibility_tolerance``
     in per unit, so a result passes the release check against the original constraints.
     """
     problem, prices = point.problem, point.iterate.y
-    model, duals = problem.full_formulation, np.zeros(len(problem.is_selected))
+    model, duals = problem.formulation, np.zeros(len(problem.is_selected))
     duals[problem.is_selected] = point.iterate.z
-    largest_shift, rating = options.feasibility_tolerance / 2, model.flow_weight**-0.5
+    largest_shift = options.feasibility_tolerance / 2
     scale = largest_shift / compute_max_norm(prices)
-    angle_shift = np.minimum(scale * duals[model.angle_start : model.flow_start], largest_shift)
-    rating_shift = np.minimum(scale * duals[model.flow_start :] * rating / 2, largest_shift)
-    return model._replace(
-        load=model.load - scale * (prices[:, 0] + 1j * prices[:, 1]),
-        angle_limit=model.angle_limit + angle_shift,
-        flow_weight=(rating + rating_shift) ** -2,
+    constraints = Constraints(
+        family.widen_limits(np.minimum(scale * duals[rows] / family.compute_row_scales(), largest_shift))
+        if isinstance(family, SoftFamily)
+        else family
+        for family, rows in problem.all_constraints
     )
+    load = model.load - scale * (prices[:, 0] + 1j * prices[:, 1])
+    return problem.replace_formulation(model._replace(load=load), constraints)

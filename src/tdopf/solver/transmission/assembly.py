@@ -1,42 +1,16 @@
-"""Kernels that assemble the compact KKT matrix, whose unknowns per bus are (angle, voltage, P price, Q price).
-
-``weight`` is the barrier curvature z / s of each inequality: its row adds ``weight * grad g grad g'`` to the Hessian.
-"""
-
-import numpy as np
+"""Kernels that assemble the compact KKT matrix, whose unknowns per bus are (angle, voltage, P price, Q price)."""
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.linalg.compilation import compile_inline, compile_kernel, keep_loop_rolled
+from tdopf.solver.linalg.compilation import compile_inline, keep_loop_rolled
 from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative
 from tdopf.solver.linalg.static_blocks import ONE, VECTOR, load_static, store_static
 from tdopf.solver.linalg.tasks import compile_tasks, select_range
-from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power, scale_complex
-from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power
+from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 # Dual regularization keeps weight * |grad g|^2 of a branch row below this. Without it, rounding in the rank-one term
 # swamps the rest of the block, and congested cases stall near the optimum.
 CURVATURE_MAX = 1e16
-
-
-@compile_kernel
-def compute_inequality_weights(
-    model: Formulation,
-    flow_gradient: FloatArray,
-    s: FloatArray,
-    z: FloatArray,
-    softness: float,
-    regularization_max: float,
-) -> tuple[FloatArray, FloatArray]:
-    """Return ``z / (s + shift * z)`` and ``shift``, the coefficient of dz in each linearized inequality."""
-    weight, shift = np.empty(len(s)), np.empty(len(s))
-    for row in range(model.flow_start):
-        shift[row] = 0.0 if row < model.angle_start else softness + 1 / CURVATURE_MAX
-    for row in range(len(flow_gradient)):
-        squared_norm = flow_gradient[row, 0] ** 2 + flow_gradient[row, 1] ** 2 + flow_gradient[row, 2] ** 2
-        shift[model.flow_start + row] = softness + min(squared_norm * (1 / CURVATURE_MAX), regularization_max)
-    for row in range(len(s)):
-        weight[row] = z[row] / (s[row] + shift[row] * z[row])
-    return weight, shift
 
 
 @compile_tasks
@@ -45,45 +19,25 @@ def assemble_branches(
     model: Formulation,
     x: FloatArray,
     y: FloatArray,
-    z: FloatArray,
     mutual: ComplexArray,
-    weight: FloatArray,
     off_diagonal: FloatArray,
     diagonal: FloatArray,
 ) -> None:
-    """Fill ``off_diagonal[branch]``, block (from, to), and ``diagonal[terminal]``, its share of its bus's block.
+    """Fill the balances' terms: ``off_diagonal[branch]``, block (from, to), and ``diagonal[terminal]``.
 
-    ``diagonal`` holds only the upper triangle of each block's first two rows; these terms add nothing to the others.
+    The latter is the terminal's share of its bus's block. It holds only the upper triangle of the first two rows.
     """
     branches = select_range(task, len(mutual) // 2)
-    start, stop = 2 * branches.start, 2 * branches.stop
-    angle_row, flow_row = np.searchsorted(model.angle_terminal, start), np.searchsorted(model.flow_terminal, start)
-    for terminal in range(mark_nonnegative(start), stop):
+    for terminal in range(mark_nonnegative(2 * branches.start), 2 * branches.stop):
         opposite = terminal ^ 1
         bus, far_bus = model.terminal_bus[terminal], model.terminal_bus[opposite]
         near, far = x[2 * bus + 1], x[2 * far_bus + 1]
         admittance, transfer = model.self_admittance[terminal], mutual[terminal]
-        power, (by_angle, by_near, by_far) = compute_terminal_power(admittance, transfer, near, far)
-
-        # As a function of the terminal's power, the Lagrangian has the gradient `price` and the Hessian
-        # `isotropic * I + radial * power power'`.
-        isotropic = radial = angle_weight = 0.0
-        if flow_row < len(model.flow_terminal) and model.flow_terminal[flow_row] == terminal:
-            isotropic = 2 * model.flow_weight[flow_row] * z[model.flow_start + flow_row]
-            radial = 4 * model.flow_weight[flow_row] ** 2 * weight[model.flow_start + flow_row]
-            flow_row += 1
-        if angle_row < len(model.angle_terminal) and model.angle_terminal[angle_row] == terminal:
-            angle_weight = weight[model.angle_start + angle_row]
-            angle_row += 1
-        price = complex(y[bus, 0], y[bus, 1]) + scale_complex(isotropic, power)
-        hessian = (isotropic, radial, power)
+        by_angle, by_near, by_far = compute_terminal_power(admittance, transfer, near, far)[1]
+        price = complex(y[bus, 0], y[bus, 1])
         priced = price * transfer.conjugate()
-
-        angle_angle = _evaluate_bilinear_form(hessian, by_angle, by_angle) - near * far * priced.real + angle_weight
-        angle_near = _evaluate_bilinear_form(hessian, by_angle, by_near) + far * priced.imag
-        angle_far = _evaluate_bilinear_form(hessian, by_angle, by_far) + near * priced.imag
-        near_near = _evaluate_bilinear_form(hessian, by_near, by_near) + 2 * compute_inner_product(price, admittance)
-        near_far = _evaluate_bilinear_form(hessian, by_near, by_far) + priced.real
+        angle_angle, angle_near, angle_far = -near * far * priced.real, far * priced.imag, near * priced.imag
+        near_near, near_far = 2 * compute_inner_product(price, admittance), priced.real
 
         if terminal < opposite:
             clear_range(diagonal, 8 * terminal, 16)
@@ -96,7 +50,6 @@ def assemble_branches(
         diagonal[terminal, 1, 3] += by_near.imag
         diagonal[opposite, 0, 0] += angle_angle
         diagonal[opposite, 0, 1] -= angle_far
-        diagonal[opposite, 1, 1] += _evaluate_bilinear_form(hessian, by_far, by_far)
 
         far_angle_column = (-angle_angle, -angle_near, -by_angle.real, -by_angle.imag)
         far_voltage_column = (angle_far, near_far, by_far.real, by_far.imag)
@@ -110,6 +63,37 @@ def assemble_branches(
                 off_diagonal[branch, row, 0] = far_angle_column[row]
                 off_diagonal[branch, row, 1] = far_voltage_column[row]
                 off_diagonal[branch, row, 2] = off_diagonal[branch, row, 3] = 0.0
+
+
+@compile_inline
+def add_terminal_hessian(
+    terminal: int, entries: tuple[float, ...], terminal_blocks: FloatArray, branch_blocks: FloatArray
+) -> None:
+    """Add the upper triangle of a Hessian in (angle difference, near, far) to the blocks of ``assemble_branches``."""
+    angle_angle, angle_near, angle_far, near_near, near_far, far_far = entries
+    opposite, branch = terminal ^ 1, terminal >> 1
+    terminal_blocks[terminal, 0, 0] += angle_angle
+    terminal_blocks[terminal, 0, 1] += angle_near
+    terminal_blocks[terminal, 1, 1] += near_near
+    terminal_blocks[opposite, 0, 0] += angle_angle
+    terminal_blocks[opposite, 0, 1] -= angle_far
+    terminal_blocks[opposite, 1, 1] += far_far
+    branch_blocks[branch, 0, 0] -= angle_angle
+    branch_blocks[branch, 0, 1] += -angle_near if terminal & 1 else angle_far
+    branch_blocks[branch, 1, 0] += angle_far if terminal & 1 else -angle_near
+    branch_blocks[branch, 1, 1] += near_far
+
+
+@compile_inline
+def select_terminal_rows(task: int, terminals: UnsignedArray) -> range:
+    """Return the indices in the ascending ``terminals`` that belong to ``task``. One task has both ends of a branch."""
+    rows = select_range(task, len(terminals))
+    return range(_skip_second_end(terminals, rows.start), _skip_second_end(terminals, rows.stop))
+
+
+@compile_inline
+def _skip_second_end(terminals: UnsignedArray, row: int) -> int:
+    return mark_nonnegative(row + (0 < row < len(terminals) and terminals[row] == terminals[row - 1] ^ 1))
 
 
 @compile_tasks
@@ -150,10 +134,3 @@ def complete_diagonal(
             diagonal[bus, 2 + axis, 1] += slope[bus, axis]
             diagonal[bus, 2 + axis, 2 + axis] = -compliance[bus, axis, axis] - dual_shift
             diagonal[bus, 2 + axis, 3 - axis] = -compliance[bus, 0, 1]
-
-
-@compile_inline
-def _evaluate_bilinear_form(hessian: tuple[float, float, complex], left: complex, right: complex) -> float:
-    isotropic, radial, power = hessian
-    radial_part = compute_inner_product(power, left) * compute_inner_product(power, right)
-    return isotropic * compute_inner_product(left, right) + radial * radial_part

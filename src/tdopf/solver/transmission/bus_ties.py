@@ -9,6 +9,8 @@ from scipy import sparse
 from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.solver.transmission.constraints.catalog import Constraints
+from tdopf.solver.transmission.constraints.flows import FlowLimits
 from tdopf.solver.transmission.formulation import Formulation
 
 # With more dual regularization, the steps would ignore such a branch's limit. See journal/rated-bus-tie.md.
@@ -33,9 +35,12 @@ class BusTies:
         return scaled
 
 
-def find_bus_ties(model: Formulation) -> BusTies | None:
+def find_bus_ties(model: Formulation, constraints: Constraints) -> BusTies | None:
     admittance = np.abs(model.mutual_admittance[::2])
-    rated = model.flow_terminal[::2] >> 1
-    if not len(rows := rated[admittance[rated] > _TIE_ADMITTANCE_MIN_PU]):
+    is_rated = np.zeros(len(admittance), np.bool_)
+    for family in constraints.families:
+        if isinstance(family, FlowLimits):
+            is_rated[family.terminal >> 1] = True
+    if not len(rows := np.flatnonzero(is_rated & (admittance > _TIE_ADMITTANCE_MIN_PU))):
         return None
     return BusTies(model.terminal_bus.reshape(-1, 2)[rows].astype(np.int64), admittance[rows])

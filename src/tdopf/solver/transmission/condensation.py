@@ -18,6 +18,7 @@ from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, co
 from tdopf.solver.linalg.primitives import get_complex, set_complex
 from tdopf.solver.linalg.tasks import compile_tasks, select_range
 from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.generator_model import Segments
 
 # For a generator with a linear cost and no bounds. It changes the matrix but not the residuals.
 GENERATOR_CURVATURE_MIN = 1e-10
@@ -30,15 +31,17 @@ class GeneratorFactors(NamedTuple):
 
 
 @compile_kernel
-def factor_generators(model: Formulation, curvature: FloatArray, weight: FloatArray) -> GeneratorFactors:
-    """``curvature`` is the Hessian's diagonal per variable without the segments, and ``weight`` is per inequality."""
+def factor_generators(
+    model: Formulation, curvature: FloatArray, segments: Segments, weight: FloatArray
+) -> GeneratorFactors:
+    """``curvature`` is the Hessian's diagonal per variable without the segments, and ``weight`` is per segment."""
     count, bus_variable_count = len(model.generator_bus), 2 * len(model.load)
     mean_slope, q_response, compliance = np.zeros((count, 2)), np.zeros(count), np.zeros((count, 3))
-    weight, slope, is_cost = weight[model.segment_start :], model.segment_slope, model.segment_is_cost
+    slope, is_cost = segments.slope, segments.is_cost
     end = 0
     for generator in range(count):
         start, variable = end, bus_variable_count + 3 * generator
-        while end < len(model.segment_generator) and model.segment_generator[end] == generator:
+        while end < len(segments.generator) and segments.generator[end] == generator:
             end += 1
 
         epigraph_pivot = p_mean = q_mean = 0.0

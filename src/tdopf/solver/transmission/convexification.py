@@ -12,7 +12,8 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.interface import ConvergenceError
-from tdopf.solver.transmission.problem import MasterPoint, sum_by_index
+from tdopf.solver.transmission.equations import sum_by_index
+from tdopf.solver.transmission.problem import MasterPoint
 
 _MULTIPLE_MIN, _MULTIPLE_MAX = 1e-10, 1e16  # Beyond these, either M or the Hessian is lost in rounding.
 _GENERATOR_WEIGHT = 1e-6  # Keeps M positive definite in a generator with a convex cost.
@@ -25,7 +26,7 @@ class Convexification:
         """``curvature`` is the Hessian's diagonal without the network's terms. ``M`` includes its negative part."""
         problem, y = point.problem, point.iterate.y
         self._solver, self._terminal_bus = problem.linear_solver, problem.formulation.terminal_bus
-        priced = (y[:, 0] + 1j * y[:, 1])[self._terminal_bus] * point.mutual.conj()
+        priced = (y[:, 0] + 1j * y[:, 1])[self._terminal_bus] * point.state.mutual.conj()
         self._branch_weight = abs(priced.real[::2] + priced.real[1::2])
         self._degree = sum_by_index(self._terminal_bus, self._branch_weight.repeat(2), len(y))
         self._network_entries = [self._get_branch_entries(axis).copy() for axis in range(2)]

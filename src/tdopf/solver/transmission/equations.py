@@ -1,4 +1,4 @@
-"""Kernels for the cost, the constraints and their first derivatives.
+"""Kernels for the cost, the balances and their first derivatives.
 
 With ``near`` and ``far`` the voltage magnitudes at a terminal and its opposite, the power into the terminal is
 
@@ -37,20 +37,12 @@ def compute_terminal_power(
     return scale_complex(near, own + transfer), (by_angle, own + own + transfer, scale_complex(near, mutual))
 
 
-@compile_inline
-def _multiply_segment(model: Formulation, row: int, generation: FloatArray) -> float:
-    """Return the linear part of a segment's inequality at the flat generator variables ``generation``."""
-    start = 3 * model.segment_generator[row]
-    power_part = model.segment_slope[row, 0] * generation[start] + model.segment_slope[row, 1] * generation[start + 1]
-    return model.segment_is_cost[row] * generation[start + 2] - power_part
-
-
-@compile_inline
-def _sum_unit_power(model: Formulation, unit: int, generation: FloatArray) -> float:
-    total = 0.0
-    for entry in range(model.member_start[unit], model.member_start[unit + 1]):
-        total += generation[3 * model.unit_members[entry]]
-    return total
+@compile_kernel
+def sum_by_index(indices: np.ndarray, values: FloatArray, length: int) -> FloatArray:
+    sums = np.zeros(length)
+    for row in range(len(indices)):
+        sums[indices[row]] += values[row]
+    return sums
 
 
 @compile_kernel
@@ -126,12 +118,12 @@ def _evaluate_flows(task: int, model: Formulation, x: FloatArray, mutual: Comple
 
 def compute_second_differences(
     runner: TaskRunner, model: Formulation, x: FloatArray, mutual: ComplexArray, dx: FloatArray
-) -> tuple[FloatArray, ComplexArray]:
-    """Return ``(f(x + dx) + f(x - dx)) / 2 - f(x)`` of each terminal's squared power, and of the balances."""
-    power, squared_power, balance = np.empty_like(mutual), np.empty(len(mutual)), np.empty_like(model.load)
-    runner.run_tasks(_evaluate_second_differences, model, x, mutual, dx, power, squared_power)
+) -> tuple[ComplexArray, ComplexArray]:
+    """Return ``(f(x + dx) + f(x - dx)) / 2 - f(x)`` of the balances, and each branch's rotation by ``dx``."""
+    power, rotations, balance = np.empty_like(mutual), np.empty_like(mutual[::2]), np.empty_like(model.load)
+    runner.run_tasks(_evaluate_second_differences, model, x, mutual, dx, power, rotations)
     runner.run_tasks(_sum_consumption, model, dx, power, 0.0, balance)
-    return squared_power, balance
+    return balance, rotations
 
 
 @compile_tasks
@@ -142,52 +134,17 @@ def _evaluate_second_differences(
     mutual: ComplexArray,
     dx: FloatArray,
     terminal_power: ComplexArray,
-    squared_power: FloatArray,
+    rotations: ComplexArray,
 ) -> None:
     for branch in select_range(task, len(mutual) // 2):
-        rotation = _compute_rotation(model, dx, branch)
+        rotations[branch] = rotation = _compute_rotation(model, dx, branch)
         for terminal in range(2 * branch, 2 * branch + 2):
             near, far = 2 * model.terminal_bus[terminal] + 1, 2 * model.terminal_bus[terminal ^ 1] + 1
             own, transfer, inverse = model.self_admittance[terminal], mutual[terminal], rotation.conjugate()
             power = compute_terminal_power(own, transfer, x[near], x[far])[0]
             ahead = compute_terminal_power(own, transfer * rotation, x[near] + dx[near], x[far] + dx[far])[0]
             behind = compute_terminal_power(own, transfer * inverse, x[near] - dx[near], x[far] - dx[far])[0]
-            terminal_power[terminal] = scale_complex(0.5, ahead + behind) - power
-            mean_square = (compute_inner_product(ahead, ahead) + compute_inner_product(behind, behind)) / 2
-            squared_power[terminal], rotation = mean_square - compute_inner_product(power, power), inverse
-
-
-@compile_tasks
-def evaluate_inequalities(
-    task: int, model: Formulation, x: FloatArray, mutual: ComplexArray, values: FloatArray, flow_gradient: FloatArray
-) -> None:
-    """Fill ``values`` with g(x) and ``flow_gradient`` with the terminal derivatives of its flow rows."""
-    for row in select_range(task, len(model.bound_variable)):
-        variable = model.bound_variable[row]
-        values[row] = model.bound_sign[row] * (x[variable] - model.bound_limit[row])
-    generation = x[2 * len(model.load) :]
-    for row in select_range(task, len(model.segment_generator)):
-        values[model.segment_start + row] = _multiply_segment(model, row, generation) - model.segment_intercept[row]
-    for row in select_range(task, len(model.unit_index)):
-        total = _sum_unit_power(model, model.unit_index[row], generation)
-        values[model.unit_start + row] = model.unit_sign[row] * (total - model.unit_limit[row])
-    for row in select_range(task, len(model.reactive_variable)):
-        total = model.reactive_constant[row]
-        for axis in range(2):
-            value = x[model.reactive_variable[row, axis]]
-            total += (model.reactive_linear[row, axis] + model.reactive_quadratic[row, axis] * value) * value
-        values[model.reactive_start + row] = total
-    for row in select_range(task, len(model.angle_terminal)):
-        terminal = model.angle_terminal[row]
-        difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal ^ 1]]
-        values[model.angle_start + row] = model.angle_limit[row] - difference
-    for row in select_range(task, len(model.flow_terminal)):
-        terminal = model.flow_terminal[row]
-        near, far = x[2 * model.terminal_bus[terminal] + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
-        power, derivatives = compute_terminal_power(model.self_admittance[terminal], mutual[terminal], near, far)
-        values[model.flow_start + row] = 1 - model.flow_weight[row] * compute_inner_product(power, power)
-        for axis in range(3):
-            flow_gradient[row, axis] = -2 * model.flow_weight[row] * compute_inner_product(power, derivatives[axis])
+            terminal_power[terminal], rotation = scale_complex(0.5, ahead + behind) - power, inverse
 
 
 def compute_balance_gradient(
@@ -239,69 +196,3 @@ def _sum_balance_gradient(
         bus, start = model.generator_bus[generator], y.size + 3 * generator
         result[start] = -y[bus, 0] - model.q_per_p[generator] * y[bus, 1]
         result[start + 1], result[start + 2] = -y[bus, 1], 0.0
-
-
-@compile_in_place
-def subtract_inequality_gradient(
-    model: Formulation, flow_gradient: FloatArray, weights: FloatArray, result: FloatArray
-) -> None:
-    """Subtract the gradient of ``weights . g(x)`` from ``result``."""
-    for row, variable in enumerate(model.bound_variable):
-        result[variable] -= model.bound_sign[row] * weights[row]
-    generation = result[2 * len(model.load) :]
-    for row, generator in enumerate(model.segment_generator):
-        weight = weights[model.segment_start + row]
-        generation[3 * generator] += model.segment_slope[row, 0] * weight
-        generation[3 * generator + 1] += model.segment_slope[row, 1] * weight
-        generation[3 * generator + 2] -= model.segment_is_cost[row] * weight
-    for row, unit in enumerate(model.unit_index):
-        for entry in range(model.member_start[unit], model.member_start[unit + 1]):
-            generation[3 * model.unit_members[entry]] -= model.unit_sign[row] * weights[model.unit_start + row]
-    for row in range(len(model.reactive_variable)):
-        weight = weights[model.reactive_start + row]
-        for axis in range(2):
-            result[model.reactive_variable[row, axis]] -= weight * model.reactive_gradient[row, axis]
-    for row, terminal in enumerate(model.angle_terminal):
-        weight = weights[model.angle_start + row]
-        result[2 * model.terminal_bus[terminal]] += weight
-        result[2 * model.terminal_bus[terminal ^ 1]] -= weight
-    for row, terminal in enumerate(model.flow_terminal):
-        near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]
-        weight = weights[model.flow_start + row]
-        result[near] -= weight * flow_gradient[row, 0]
-        result[far] += weight * flow_gradient[row, 0]
-        result[near + 1] -= weight * flow_gradient[row, 1]
-        result[far + 1] -= weight * flow_gradient[row, 2]
-
-
-@compile_tasks
-def multiply_inequality_jacobian(
-    task: int, model: Formulation, flow_gradient: FloatArray, dx: FloatArray, result: FloatArray
-) -> None:
-    """Fill ``result`` with the derivative of g along ``dx``."""
-    for row in select_range(task, len(model.bound_variable)):
-        variable = model.bound_variable[row]
-        result[row] = model.bound_sign[row] * dx[variable]
-    generation = dx[2 * len(model.load) :]
-    for row in select_range(task, len(model.segment_generator)):
-        result[model.segment_start + row] = _multiply_segment(model, row, generation)
-    for row in select_range(task, len(model.unit_index)):
-        total = _sum_unit_power(model, model.unit_index[row], generation)
-        result[model.unit_start + row] = model.unit_sign[row] * total
-    for row in select_range(task, len(model.reactive_variable)):
-        total = 0.0
-        for axis in range(2):
-            total += model.reactive_gradient[row, axis] * dx[model.reactive_variable[row, axis]]
-        result[model.reactive_start + row] = total
-    for row in select_range(task, len(model.angle_terminal)):
-        terminal = model.angle_terminal[row]
-        near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]
-        result[model.angle_start + row] = dx[far] - dx[near]
-    for row in select_range(task, len(model.flow_terminal)):
-        terminal = model.flow_terminal[row]
-        near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]
-        result[model.flow_start + row] = (
-            flow_gradient[row, 0] * (dx[near] - dx[far])
-            + flow_gradient[row, 1] * dx[near + 1]
-            + flow_gradient[row, 2] * dx[far + 1]
-        )

@@ -5,15 +5,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.capability import (
     clip_curve,
     compute_active_power_range,
     compute_capability_lines,
     compute_curve_slopes,
 )
-from tdopf.model.transmission import CostCurves, Generators
+from tdopf.model.transmission import CostCurves, Generators, TransmissionNetwork
 from tdopf.model.unit_ranges import list_unit_ranges
+from tdopf.solver.transmission.converters import append_converters
 from tdopf.solver.transmission.polygons import list_side_inequalities
 
 FIXED_WIDTH_PU = 1e-8  # A variable whose bounds are closer than this is fixed at their midpoint.
@@ -38,6 +39,7 @@ class Unit(NamedTuple):
 
 
 class GeneratorModel(NamedTuple):
+    bus_index: IndexArray
     lower: FloatArray  # [generator, (P, Q, epigraph)]
     upper: FloatArray
     q_per_p: FloatArray
@@ -50,8 +52,11 @@ class GeneratorModel(NamedTuple):
     units: list[Unit]
 
 
-def build_generator_model(generators: Generators, base_mva: float) -> GeneratorModel:
+def build_generator_model(network: TransmissionNetwork) -> GeneratorModel:
     """A fixed power factor is substituted: Q is fixed at zero, and its limits and cost become functions of P."""
+    generators, base_mva = network.generators, network.base_mva
+    if network.dc_lines is not None:
+        generators = append_converters(generators, network.dc_lines)
     count, in_service = len(generators.bus_index), generators.in_service
     q_per_p = np.full(count, np.nan) if generators.q_per_p is None else np.where(in_service, generators.q_per_p, np.nan)
     is_tied, q_per_p = ~np.isnan(q_per_p), np.nan_to_num(q_per_p)
@@ -84,6 +89,7 @@ def build_generator_model(generators: Generators, base_mva: float) -> GeneratorM
     piece_segment = np.argsort(order)[[row for row, lines in pieces.items() for _ in lines]]
     piece_line = np.vstack([np.empty((0, 3)), *pieces.values()])
     return GeneratorModel(
+        generators.bus_index,
         ranges[:, :, 0],
         ranges[:, :, 1],
         q_per_p,

@@ -1,6 +1,7 @@
 """An iterate in the user's terms: the solution's fields and the violated constraints."""
 
-from typing import NamedTuple
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 from scipy import sparse
@@ -11,6 +12,7 @@ from tdopf.model.converter_limits import compute_lowest_voltages
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
+from tdopf.solver.transmission.constraints.family import Violation
 from tdopf.solver.transmission.converters import compute_dc_line_power
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
@@ -37,57 +39,43 @@ def build_solution(
     )
 
 
-class _Violation(NamedTuple):
-    description: str
-    element: str
-    limit: str
-    value: float
-    bound: float
-    unit: str
-
-
 def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits:
     """Return the violations above ``tolerance`` (per unit or radians) that are near the largest of their kind.
 
     If none is above ``tolerance``, the largest ones are listed, since their sum is the cause.
     Voltage and generator bounds are never soft, so their conflicts appear as violated balances.
     """
-    problem, model = point.problem, point.problem.formulation
+    problem, iterate, softness = point.problem, point.iterate, point.softness
     # The multipliers give the violations without the residuals that the next Newton step would remove.
-    balance = point.softness.balance * point.iterate.y
-    excess = np.maximum(point.softness.limits * point.iterate.z - point.iterate.s, 0.0)
-    angle_count = model.flow_start - model.angle_start
-    # The penalty is on the relative excess, which hides a small branch. This is the imbalance with the same price.
-    scale = point.softness.balance * np.append(np.ones(angle_count), 2 * np.sqrt(model.flow_weight))
-    slack, price = point.iterate.s[model.angle_start :], scale * point.iterate.z[model.angle_start :]
-    # The barrier can hide the whole excess of a stiff limit, whose multiplier is still that of the imbalance.
-    is_binding = (slack < _BINDING_SLACK) & (price > problem.options.significant_error_fraction * abs(balance).max())
-    limit_amounts = np.where(is_binding, price, scale * excess[model.angle_start :] / point.softness.limits)
-    angle_amounts, flow_amounts = np.split(limit_amounts, [angle_count])
-    # The excess is that of the amount, so it is positive in every listed row. A binding limit's omits the slack.
-    angle_excess, relative_excess = np.split(point.softness.limits * limit_amounts / scale, [angle_count])
-    flow_excess = relative_excess / (np.sqrt(1 + relative_excess) + 1) / np.sqrt(model.flow_weight)
-    if (largest_amount := max(abs(balance).max(), limit_amounts.max(initial=0.0))) <= tolerance:
-        tolerance = problem.options.significant_error_fraction * largest_amount
-    limit_penalty = excess[model.angle_start :] @ point.iterate.z[model.angle_start :]
+    balance, fraction = softness.balance * iterate.y, problem.options.significant_error_fraction
+    excess = np.maximum(softness.limits * iterate.z - iterate.s, 0.0) * point.constraints.mark_soft_rows()
+    groups: list[tuple[FloatArray, FloatArray, Callable[[int, float], Violation]]] = []
+    for family, family_rows in point.constraints.list_soft_families():
+        # The penalty is on the relative excess, which hides a small branch. This is the imbalance with the same price.
+        scale = softness.balance * family.compute_row_scales()
+        price = scale * iterate.z[family_rows]
+        # The barrier can hide the whole excess of a stiff limit, whose multiplier is still that of the imbalance.
+        is_binding = (iterate.s[family_rows] < _BINDING_SLACK) & (price > fraction * abs(balance).max())
+        amounts = np.where(is_binding, price, scale * excess[family_rows] / softness.limits)
+        # The excess is that of the amount, so it is positive in every listed row. A binding limit's omits the slack.
+        create_violation = partial(family.describe_violation, problem.network, point.state)
+        groups.append((softness.limits * amounts / scale, amounts, create_violation))
+    largest_amount = max(abs(balance).max(), *(amounts.max(initial=0.0) for _, amounts, _ in groups))
+    if largest_amount <= tolerance:
+        tolerance = fraction * largest_amount
     # Beside exceeded limits, an imbalance whose penalty is below the barrier parameter is due to the barrier.
-    if (
-        limit_penalty
-        and (balance * point.iterate.y).sum() < np.median(point.iterate.s * point.iterate.z) < limit_penalty
-    ):
+    limit_penalty = excess @ iterate.z
+    if limit_penalty and (balance * iterate.y).sum() < np.median(iterate.s * iterate.z) < limit_penalty:
         balance = np.zeros_like(balance)
+    groups.insert(0, (balance.ravel(), abs(balance).ravel(), partial(_create_balance_row, point)))
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
         reasons.append(f"the transmission network has an active power {kind} of {total_mw:.4g} MW in total")
-    for values, amounts, create_row in (
-        (balance.ravel(), abs(balance).ravel(), _create_balance_row),
-        (angle_excess, angle_amounts, _create_angle_row),
-        (flow_excess, flow_amounts, _create_flow_row),
-    ):
-        threshold = max(tolerance, problem.options.significant_error_fraction * amounts.max(initial=0.0))
+    for values, amounts, create_row in groups:
+        threshold = max(tolerance, fraction * amounts.max(initial=0.0))
         indices = np.argsort(-amounts, kind="stable")[: np.count_nonzero(amounts > threshold)]
-        group = [create_row(point, index, values[index]) for index in indices.tolist()]
+        group = [create_row(index, values[index]) for index in indices.tolist()]
         reasons += [row.description for row in group[:_QUOTED_COUNT]]
         rows += group
     return ViolatedLimits(
@@ -100,43 +88,14 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     )
 
 
-def _create_balance_row(point: MasterPoint, row: int, deficit_pu: float) -> _Violation:
+def _create_balance_row(point: MasterPoint, row: int, deficit_pu: float) -> Violation:
     network, (bus, column) = point.problem.network, divmod(row, 2)
     kind, limit, unit = (("active", "p_balance", "MW"), ("reactive", "q_balance", "Mvar"))[column]
     element, deficit = f"bus.{network.buses.number[bus]}", deficit_pu * network.base_mva
     description = (
         f"{element}: {kind} power balance has a {'deficit' if deficit > 0 else 'surplus'} of {abs(deficit):.4g} {unit}"
     )
-    return _Violation(description + _describe_voltage_limit(point, bus), element, limit, deficit, 0.0, unit)
-
-
-def _create_angle_row(point: MasterPoint, row: int, excess_rad: float) -> _Violation:
-    network, (branch, end) = point.problem.network, divmod(int(point.problem.formulation.angle_terminal[row]), 2)
-    bound, excess = (
-        (network.branches.angle_max_deg, network.branches.angle_min_deg)[end][branch],
-        np.degrees(excess_rad),
-    )
-    description = (
-        f"{_describe_branch(network, branch)}: angle difference is {excess:.4g} degrees "
-        f"{('above the maximum', 'below the minimum')[end]} of {bound:g} degrees"
-    )
-    limit, value = (("angle_difference_max", bound + excess), ("angle_difference_min", bound - excess))[end]
-    return _Violation(description, f"branch.{branch + 1}", limit, value, bound, "deg")
-
-
-def _create_flow_row(point: MasterPoint, row: int, excess_pu: float) -> _Violation:
-    network, (branch, end) = point.problem.network, divmod(int(point.problem.formulation.flow_terminal[row]), 2)
-    bound, excess = network.branches.rating_mva[branch], excess_pu * network.base_mva
-    description = (
-        f"{_describe_branch(network, branch)}: flow at the {('from', 'to')[end]} end is "
-        f"{excess:.4g} MVA above the rating of {bound:g} MVA"
-    )
-    return _Violation(description, f"branch.{branch + 1}", "apparent_power_max", bound + excess, bound, "MVA")
-
-
-def _describe_branch(network: TransmissionNetwork, branch: int) -> str:
-    numbers, branches = network.buses.number, network.branches
-    return f"branch.{branch + 1} (bus {numbers[branches.from_index[branch]]} to {numbers[branches.to_index[branch]]})"
+    return Violation(description + _describe_voltage_limit(point, bus), element, limit, deficit, 0.0, unit)
 
 
 def _describe_voltage_limit(point: MasterPoint, bus: int) -> str:

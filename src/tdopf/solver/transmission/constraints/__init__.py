@@ -1,0 +1,1 @@
+"""The master's inequalities, one family per module. Start at ``family.py``."""

@@ -1,0 +1,173 @@
+"""The interface of a constraint family: rows ``g(x) >= 0`` of one kind, and all that the solver needs to know of them.
+
+Every per-row argument is a view of only that family's rows. A family is immutable. Its derivatives are valid only in
+the instance that ``evaluate_rows`` has returned.
+"""
+# ruff: noqa: B027
+
+from abc import ABC, abstractmethod
+from typing import ClassVar, NamedTuple, Self
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.linalg.tasks import TaskRunner
+from tdopf.solver.transmission.condensation import GeneratorFactors
+from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
+
+KEY_BITS = 46  # A family's keys are below ``2 ** KEY_BITS``, unless the next key blocks are also its own.
+
+
+class NetworkState(NamedTuple):
+    """The variables at a point, and the values of ``equations.py`` that all families share."""
+
+    runner: TaskRunner
+    model: Formulation
+    x: FloatArray
+    mutual: ComplexArray  # Per terminal.
+    terminal_power: ComplexArray
+
+
+class HessianTerms(NamedTuple):
+    """The sums to which each family adds the Hessian of ``-z . g``, and ``weight * grad g grad g'`` of each row."""
+
+    diagonal: FloatArray  # Per variable.
+    terminal_blocks: FloatArray  # As in ``assembly.add_terminal_hessian``.
+    branch_blocks: FloatArray
+
+
+class Multipliers(NamedTuple):
+    """Scaled values per unit, or a change of them. See ``TransmissionPrices``."""
+
+    active: FloatArray
+    reactive: FloatArray
+    voltage: FloatArray
+    generator: FloatArray
+    unit: FloatArray
+    converter: FloatArray
+    rating: FloatArray
+    angle: FloatArray
+    feeder_voltage: FloatArray  # Each feeder's voltage gradient, per MVA of its size.
+
+
+class Violation(NamedTuple):
+    """A row of ``ViolatedLimits``."""
+
+    description: str
+    element: str
+    limit: str
+    value: float
+    bound: float
+    unit: str
+
+
+class Elimination(ABC):
+    """A family's terms in the condensed system, beyond those of independent generators in ``condensation.py``."""
+
+    convexified_count = 0  # The generators' negative eigenvalues that these terms remove.
+
+    @abstractmethod
+    def add_matrix_terms(self, diagonal: FloatArray, edge_blocks: FloatArray) -> None:
+        """Add to the buses' ``diagonal`` blocks, and fill the blocks of the family's ``list_edges``."""
+
+    @abstractmethod
+    def add_terms(self, gradient: FloatArray, right_hand_side: FloatArray) -> None:
+        """Add to the condensed ``right_hand_side``, [bus, (angle, voltage, P price, Q price)]."""
+
+    @abstractmethod
+    def expand_solution(self, gradient: FloatArray, solution: FloatArray, dx: FloatArray) -> None:
+        """Complete ``dx``, given the ``solution`` of the condensed system."""
+
+
+class ConstraintFamily(ABC):
+    """The default methods are those of linear rows that are never omitted."""
+
+    key_block: ClassVar[int]  # Distinguishes the families in a stored warm start, so it must never change.
+
+    @abstractmethod
+    def __len__(self) -> int: ...
+
+    @abstractmethod
+    def compute_keys(self) -> np.ndarray:
+        """Return an identifier of each row for warm starts, which does not depend on the other rows."""
+
+    @abstractmethod
+    def evaluate_rows(self, state: NetworkState, values: FloatArray) -> Self:
+        """Fill ``values`` with g, and return the family with its derivatives at ``state``."""
+
+    @abstractmethod
+    def subtract_gradient(self, state: NetworkState, weights: FloatArray, result: FloatArray) -> None:
+        """Subtract the gradient of ``weights . g`` from ``result``."""
+
+    @abstractmethod
+    def multiply_jacobian(self, state: NetworkState, dx: FloatArray, result: FloatArray) -> None:
+        """Fill ``result`` with the derivative of g along ``dx``."""
+
+    def add_hessian_terms(self, state: NetworkState, z: FloatArray, weight: FloatArray, terms: HessianTerms) -> None:
+        """Add the terms that the family's ``Elimination`` does not have."""
+
+    def eliminate_variables(
+        self, state: NetworkState, weight: FloatArray, curvature: FloatArray, factors: GeneratorFactors
+    ) -> Elimination | None:
+        """Return the terms of rows that couple eliminated variables. It may lower the compliances in ``factors``."""
+        return None
+
+    def list_edges(self, model: Formulation) -> UnsignedArray:
+        """Return the pairs of buses that the family's ``Elimination`` couples."""
+        return np.empty((0, 2), np.uint32)
+
+    def measure_curvature(
+        self, state: NetworkState, dx: FloatArray, rotation: ComplexArray, result: FloatArray
+    ) -> None:
+        """Fill the zeros of ``result`` with ``(g(x + dx) + g(x - dx)) / 2 - g(x)``.
+
+        ``rotation`` is ``exp(j * angle difference)`` of ``dx``, per branch.
+        """
+
+    def fill_regularization(self, largest: float, result: FloatArray) -> None:
+        """Fill the zeros of ``result`` with the coefficient of dz that keeps each linearized row well conditioned."""
+
+    def compute_row_ranges(self, model: Formulation) -> FloatArray:
+        """Return the range of each row's value, at most 1. A new row's slack is at least a fixed part of it."""
+        return np.ones(len(self))
+
+    def mark_near_rows(self, state: NetworkState, loading: float, flow_change_pu: float, is_near: BoolArray) -> None:
+        """Clear ``is_near`` of each row that is below ``loading`` of its limit, and not within ``flow_change_pu``."""
+
+    def select_rows(self, is_selected: BoolArray) -> Self:
+        """Return the family without the rows that ``mark_near_rows`` has cleared."""
+        return self
+
+    def add_multipliers(
+        self, network: TransmissionNetwork, state: NetworkState, z: FloatArray, multipliers: Multipliers
+    ) -> None:
+        """Add the rows' prices, as linear functions of ``z``."""
+
+
+class SoftFamily(ConstraintFamily):
+    """Limits that the diagnosis may exceed, and that a verdict therefore names."""
+
+    @abstractmethod
+    def compute_row_scales(self) -> FloatArray:
+        """Return the decrease of each row at its limit, per pu or radian of the limited quantity."""
+
+    @abstractmethod
+    def widen_limits(self, distance: FloatArray) -> Self:
+        """Return the family with each limit moved outward by ``distance``, in pu or radians."""
+
+    @abstractmethod
+    def describe_violation(
+        self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
+    ) -> Violation:
+        """Return the violation at which ``row`` has the value ``-excess``."""
+
+
+def describe_branch(network: TransmissionNetwork, branch: int) -> str:
+    numbers, branches = network.buses.number, network.branches
+    return f"branch.{branch + 1} (bus {numbers[branches.from_index[branch]]} to {numbers[branches.to_index[branch]]})"
+
+
+def compute_side_keys(indices: IntegerArray | UnsignedArray, sign: FloatArray) -> IntegerArray:
+    """Return the keys of lower limits, whose ``sign`` is positive, and of upper ones."""
+    return 2 * indices.astype(np.int64) + (sign < 0)
