@@ -5,12 +5,16 @@ import struct
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO, NamedTuple
 
 from tdopf.cluster.etcd.directories import get_database_path
 
 _PAGE_HEADER = struct.Struct("<8xHH4x")  # Flags and element count.
-_META_PAGE = struct.Struct("<24xI4xQ24xQ")  # Page size, root page and transaction ID.
+_META_PAGE = struct.Struct("<16x56sQ")  # The fields, and their checksum.
+_META_FIELDS = struct.Struct("<8xI4xQ24xQ")  # Page size, root page and transaction ID.
+_META_PREFIX = struct.pack("<II", 0xED0CDAED, 2)  # Magic number and version.
+_PAGE_SIZES = [1024 << exponent for exponent in range(15)]
+_FNV_OFFSET_BASIS, _FNV_PRIME = 0xCBF29CE484222325, 0x100000001B3
 _BRANCH_ELEMENT = struct.Struct("<8xQ")  # Child page.
 _LEAF_ELEMENT = struct.Struct("<4xII4x")  # Offset of the key from the element, and its size.
 _BUCKET_HEADER = struct.Struct("<Q8x")  # Root page; 0 if the page follows this header.
@@ -18,6 +22,12 @@ _INDEX = struct.Struct(">Q")
 _BRANCH_FLAG = 1
 _MAX_KEY_BYTES = 256
 _READ_ERRORS = (OSError, LookupError, OverflowError, RecursionError, struct.error)
+
+
+class _Meta(NamedTuple):
+    page_size: int
+    root_page: int
+    transaction_id: int
 
 
 def read_applied_index(data_directory: Path) -> int | None:
@@ -38,10 +48,29 @@ def read_cluster_version(data_directory: Path) -> bytes:
     return b""
 
 
+def _read_meta(file: BinaryIO, offset: int) -> _Meta | None:
+    """Return the meta page at ``offset``, or None unless it passes bbolt's validation."""
+    fields, stored_checksum = _unpack(file, _META_PAGE, offset)
+    checksum = _FNV_OFFSET_BASIS
+    for byte in fields:
+        checksum = (checksum ^ byte) * _FNV_PRIME % 2**64
+    is_valid = fields.startswith(_META_PREFIX) and checksum == stored_checksum
+    return _Meta(*_META_FIELDS.unpack(fields)) if is_valid else None
+
+
+def _choose_meta(file: BinaryIO) -> _Meta:
+    """Return the newer of the valid meta pages, as bbolt does. Without the first, it searches for the second."""
+    if first := _read_meta(file, 0):
+        second = _read_meta(file, first.page_size)
+        return second if second and second.transaction_id > first.transaction_id else first
+    for page_size in _PAGE_SIZES:
+        if second := _read_meta(file, page_size):
+            return second
+    raise LookupError("neither meta page is valid")
+
+
 def _find_value_offset(file: BinaryIO, bucket: bytes, key: bytes) -> int | None:
-    page_size, _, _ = _unpack(file, _META_PAGE, 0)
-    metas = [_unpack(file, _META_PAGE, offset) for offset in (0, page_size)]
-    _, root_page, _ = max(metas, key=lambda meta: meta[2])
+    page_size, root_page, _ = _choose_meta(file)
     bucket_offset = dict(_iterate_keys(file, page_size, root_page * page_size))[bucket]
     (bucket_page,) = _unpack(file, _BUCKET_HEADER, bucket_offset)
     page_offset = bucket_page * page_size or bucket_offset + _BUCKET_HEADER.size
@@ -61,5 +90,5 @@ def _iterate_keys(file: BinaryIO, page_size: int, page_offset: int) -> Iterator[
             yield key, offset + key_offset + key_size
 
 
-def _unpack(file: BinaryIO, layout: struct.Struct, offset: int) -> tuple[int, ...]:
+def _unpack(file: BinaryIO, layout: struct.Struct, offset: int) -> tuple[Any, ...]:
     return layout.unpack(os.pread(file.fileno(), layout.size, offset))
