@@ -27,10 +27,17 @@ def installed_versions(tmp_path, monkeypatch):
     monkeypatch.delenv("TDOPF_ETCD", raising=False)
 
 
-@pytest.mark.parametrize(("data_version", "expected"), [(None, "3.6.9"), ((3, 4, 16), "3.5.30"), ((3, 5, 0), "3.6.9")])
-def test_newest_executable_that_can_open_the_data_is_chosen(installed_versions, tmp_path, data_version, expected):
+@pytest.mark.parametrize("data_version", [None, (3, 4, 16), (3, 5, 0)])
+def test_only_the_tested_minor_version_is_chosen_from_the_path(installed_versions, tmp_path, data_version):
     binary = find_etcd(data_version and EtcdVersion(*data_version))
-    assert (str(binary.version), binary.path) == (expected, tmp_path / expected / "etcd")
+    assert (str(binary.version), binary.path) == ("3.5.30", tmp_path / "3.5.30" / "etcd")
+
+
+def test_data_of_an_untested_version_needs_the_setting(installed_versions, tmp_path, monkeypatch):
+    with pytest.raises(InputError, match=r"data of etcd 3\.6 needs .*3\.6\.9 at .*set TDOPF_ETCD"):
+        find_etcd(EtcdVersion(3, 6, 9))
+    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "3.6.9" / "etcd"))
+    assert find_etcd(EtcdVersion(3, 6, 9)).version == (3, 6, 9)
 
 
 def test_setting_takes_precedence_but_never_downgrades(installed_versions, tmp_path, monkeypatch):

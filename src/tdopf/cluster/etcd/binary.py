@@ -1,4 +1,4 @@
-"""Choosing the etcd executable: ``TDOPF_ETCD``, else the newest supported one on ``PATH``, else the default."""
+"""Choosing the etcd executable: ``TDOPF_ETCD``, else the newest tested one on ``PATH``, else the default."""
 
 import logging
 import os
@@ -24,7 +24,7 @@ class EtcdBinary(NamedTuple):
 def find_etcd(data_version: EtcdVersion | None = None) -> EtcdBinary:
     """Return the newest executable that can open data of ``data_version``. If there is none, download one.
 
-    A version that is newer than the supported ones runs only if ``TDOPF_ETCD`` names it.
+    A version that is newer than the tested one runs only if ``TDOPF_ETCD`` names it.
     """
     setting = os.environ.get("TDOPF_ETCD")
     if setting and not shutil.which(setting):
@@ -35,7 +35,7 @@ def find_etcd(data_version: EtcdVersion | None = None) -> EtcdBinary:
             f"TDOPF_ETCD={setting!r} is etcd {binaries[0].version}, which can answer a read with outdated data: "
             + INSTALL_ADVICE
         )
-    candidates = [binary for binary in binaries if setting or binary.version.is_supported]
+    candidates = [binary for binary in binaries if setting or binary.version.is_tested]
     if usable := [binary for binary in candidates if binary.version.can_open(data_version)]:
         return max(usable, key=lambda binary: binary.version)
     if not setting and DEFAULT_VERSION.can_open(data_version):

@@ -13,8 +13,9 @@ from tdopf.filesystem.durability import write_durably
 
 # By minor version, the first patch with the fixes of stale linearizable reads, on which the order of `latest` depends.
 _FIRST_SUPPORTED_PATCHES = {(3, 5): 28, (3, 6): 9, (3, 7): 0}
+_TESTED_MINOR_VERSION = (3, 5)
 SUPPORTED_VERSIONS = "3.5.28 or later, 3.6.9 or later, or 3.7"
-INSTALL_ADVICE = f"install etcd {SUPPORTED_VERSIONS} on PATH, or set TDOPF_ETCD to its executable"
+INSTALL_ADVICE = f"install etcd 3.5.28 or a later 3.5 on PATH, or set TDOPF_ETCD to an etcd {SUPPORTED_VERSIONS}"
 _VERSION_FILE_NAME = "etcd-version"
 _VERSION_PATTERN = rb"(3\.[4-9]\.0)"
 
@@ -38,6 +39,10 @@ class EtcdVersion(NamedTuple):
     def is_supported(self) -> bool:
         first_patch = _FIRST_SUPPORTED_PATCHES.get((self.major, self.minor))
         return first_patch is not None and self.patch >= first_patch
+
+    @property
+    def is_tested(self) -> bool:
+        return self.is_supported and self[:2] == _TESTED_MINOR_VERSION
 
     @property
     def has_stale_reads(self) -> bool:
