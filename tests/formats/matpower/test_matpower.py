@@ -6,9 +6,11 @@ import pytest
 from hypothesis import given
 
 from tdopf.formats.codec import encode_value
+from tdopf.formats.matpower.costs import build_cost_matrix, parse_costs
 from tdopf.formats.matpower.expression import evaluate_expression
 from tdopf.formats.matpower.reader import parse_matpower, read_matpower
 from tdopf.formats.matpower.writer import format_matpower, write_matpower
+from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.errors import InputError
 from tests.support.fuzzing import fuzz_settings, mutate_bytes
 
@@ -194,3 +196,13 @@ def test_mutated_case_is_refused_or_round_trips(data):
         assert all(problem.startswith("case.m: ") for problem in error.problems)
     else:
         assert encode_value(parse_matpower(format_matpower(network, "a"), "a.m").buses) == encode_value(network.buses)
+
+
+@pytest.mark.parametrize("points", [(3, 0, 0, 50, 500, 100, 1000, 0, 0), (2, 0, 0, 100, 1000, 0, 0, 0, 0)])
+def test_written_piecewise_costs_have_equal_point_counts(points):
+    rows = np.array([[1, 0, 0, *points], [1, 0, 0, 4, 0, 0, 20, 100, 60, 500, 100, 1300]], float)
+    curves, _ = parse_costs(rows, np.ones(2, bool), "gencost", ProblemList("case.m"))
+    matrix = build_cost_matrix((curves, np.zeros(2), np.full(2, 100.0)))
+    assert matrix[:, 3].tolist() == [4, 4] and (np.diff(matrix[:, 4::2]) > 0).all()
+    assert matrix[0, 5::2] == pytest.approx(10 * matrix[0, 4::2])
+    assert matrix[1] == pytest.approx(rows[1])

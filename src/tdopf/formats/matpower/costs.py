@@ -116,14 +116,25 @@ def build_gencost(generators: Generators) -> FloatArray:
 
 
 def build_cost_matrix(*parts: tuple[CostCurves, FloatArray, FloatArray]) -> FloatArray:
-    """Return one row, padded with zeros, per element of each part: the curves, and their lower and upper bounds."""
+    """Return one row, padded with zeros, per element of each part: the curves, and their lower and upper bounds.
+
+    All piecewise-linear rows have one point count, which pandapower requires.
+    """
     rows = [
         _build_cost_row(curves, index, bounds)
         for curves, lower, upper in parts
         for index, bounds in enumerate(zip(lower, upper, strict=True))
     ]
+    point_count = int(max((row[3] for row in rows if row[0] == _PIECEWISE_LINEAR), default=0))
+    rows = [_split_last_segment(row, point_count) if row[0] == _PIECEWISE_LINEAR else row for row in rows]
     width = max(map(len, rows))
     return np.array([row + [0] * (width - len(row)) for row in rows], float)
+
+
+def _split_last_segment(row: list[float], point_count: int) -> list[float]:
+    """Return the same piecewise-linear cost with ``point_count`` points."""
+    points = np.linspace(row[-4:-2], row[-2:], point_count - int(row[3]) + 2)
+    return [*row[:3], point_count, *row[_HEADER_WIDTH:-4], *points.ravel()]
 
 
 def _build_cost_row(curves: CostCurves, index: int, bounds: tuple[float, float]) -> list[float]:
