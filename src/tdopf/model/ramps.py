@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.model.capability import compute_active_power_range
+from tdopf.model.capability import compute_active_power_range, extend_reactive_ranges
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
@@ -26,8 +26,9 @@ def apply_ramp_limits(
     """Narrow each generator's range to what it can reach from ``origin_mw``, NaN if unknown, in ``interval_count``.
 
     The range must be within reach of every origin within ``uncertainty_mw``; raises ``InputError`` if no output is.
-    The range takes precedence: a generator that cannot reach it is fixed at its nearer end. The generators of an island
-    without load may also ramp from 0 MW if only that gives a balance, since their output has already dropped.
+    A generator that cannot reach its minimum load ramps toward it. One that cannot reach its maximum or its schedule
+    is fixed there. The generators of an island without load may also ramp from 0 MW if only that gives a balance,
+    since their output has already dropped.
     """
     if header.settings.generator_ramp_mw is None:
         return forecast
@@ -41,15 +42,14 @@ def apply_ramp_limits(
             f"the ramp origin of {_format_generator_names(rows)} is unknown, because the last result is of a model "
             "version in which no single generator matches: submit a forecast with the measured_p_mw of each"
         )
-    ramped = replace(
-        generators,
-        p_min_mw=override_values(generators.p_min_mw, np.clip(origin_mw - reach_mw, *power_range)),
-        p_max_mw=override_values(generators.p_max_mw, np.clip(origin_mw + reach_mw, *power_range)),
-    )
-    ramped = _move_to_unit_ranges(ramped, generators)
+    window_mw = np.array([origin_mw - reach_mw, origin_mw + reach_mw])
+    ramped, is_starting = _narrow_to_windows(generators, header.transmission.generators, window_mw)
+    ramped, has_starting_unit = _move_to_unit_ranges(ramped, generators)
+    forecast = replace(forecast, warnings=(*forecast.warnings, *_describe_starts(is_starting | has_starting_unit)))
     feeder_buses = list_connected_buses(header, forecast.feeders)
     step_mw = header.settings.generator_ramp_mw * np.minimum(interval_count, 1)
     lowest_mw, highest_mw = np.clip([-step_mw, step_mw], *compute_active_power_range(own))
+    lowest_mw, highest_mw = np.maximum(lowest_mw, -step_mw), np.minimum(highest_mw, step_mw)
     dropped = replace(own, p_min_mw=np.fmin(ramped.p_min_mw, lowest_mw), p_max_mw=np.fmax(ramped.p_max_mw, highest_mw))
     is_exempt = find_unbalanced_generators(
         replace(network, generators=dropped), ramped, forecast.is_shut_down, feeder_buses
@@ -65,21 +65,58 @@ def apply_ramp_limits(
     return replace(forecast, transmission=replace(network, generators=ramped), generators_without_ramps=own)
 
 
-def _move_to_unit_ranges(ramped: Generators, generators: Generators) -> Generators:
-    """Fix each unit whose range is out of reach at its nearer end. ``generators`` has the ranges without the windows.
+def _narrow_to_windows(
+    generators: Generators, model: Generators, window_mw: FloatArray
+) -> tuple[Generators, BoolArray]:
+    """Return ``generators`` within ``window_mw`` [(lowest, highest), generator], and which are below minimum load.
 
-    Each machine exceeds its window by the same fraction of its remaining range.
+    The minimum load is the end of the range that is nearer to 0 MW, as for a pump, unless the forecast has lowered it.
     """
-    range_mw = np.array([ramped.p_min_mw, ramped.p_max_mw])
+    can_start = generators.in_service & (window_mw[0] <= window_mw[1])
+    if generators.is_scheduled is not None:
+        can_start &= ~generators.is_scheduled
+    has_minimum_consumption = can_start & (generators.p_max_mw >= model.p_max_mw)
+    from_standstill = replace(
+        generators,
+        p_min_mw=np.where(can_start, generators.p_min_mw.clip(max=0), generators.p_min_mw),
+        p_max_mw=np.where(has_minimum_consumption, generators.p_max_mw.clip(min=0), generators.p_max_mw),
+    )
+    reachable_mw = np.clip(window_mw, *compute_active_power_range(from_standstill))
+    range_mw = np.clip(window_mw, *compute_active_power_range(generators))
+    is_starting = (reachable_mw[1] < range_mw[1]) | (reachable_mw[0] > range_mw[0])
+    range_mw = np.where(is_starting, np.clip(range_mw, *reachable_mw), range_mw)
+    p_min_mw, p_max_mw = override_values(np.array([generators.p_min_mw, generators.p_max_mw]), range_mw)
+    return extend_reactive_ranges(generators, replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)), is_starting
+
+
+def _move_to_unit_ranges(ramped: Generators, generators: Generators) -> tuple[Generators, BoolArray]:
+    """Fix each unit whose range is out of reach; also return the machines of those that are below minimum load.
+
+    ``generators`` has the ranges without the windows. To reach a unit's maximum, each machine exceeds its window by the
+    same fraction of its remaining range.
+    """
+    range_mw, is_starting = np.array([ramped.p_min_mw, ramped.p_max_mw]), np.zeros_like(ramped.in_service)
+    unit_ranges = list(generators.unit_ranges or ())
     for unit in list_unit_ranges(generators):
         lowest_mw, highest_mw = range_mw[:, rows := unit.generator_index]
         if highest_mw.sum() < unit.p_min_mw:
-            excess_mw = limit_sum(generators.p_max_mw[rows] - highest_mw, unit.p_min_mw - highest_mw.sum())
-            range_mw[:, rows] = highest_mw + excess_mw
+            range_mw[:, rows], is_starting[rows] = highest_mw, True
+            index = next(index for index, item in enumerate(unit_ranges) if rows[0] in item.generator_index)
+            unit_ranges[index] = replace(unit_ranges[index], p_min_mw=float(highest_mw.sum()))
         elif lowest_mw.sum() > unit.p_max_mw:
             excess_mw = limit_sum(lowest_mw - generators.p_min_mw[rows], lowest_mw.sum() - unit.p_max_mw)
             range_mw[:, rows] = lowest_mw - excess_mw
-    return replace(ramped, p_min_mw=range_mw[0], p_max_mw=range_mw[1])
+    ramped = replace(ramped, p_min_mw=range_mw[0], p_max_mw=range_mw[1], unit_ranges=tuple(unit_ranges) or None)
+    return ramped, is_starting
+
+
+def _describe_starts(is_starting: BoolArray) -> list[str]:
+    if not len(rows := np.flatnonzero(is_starting)):
+        return []
+    if len(rows) == 1:
+        return [f"gen.{rows[0] + 1} cannot reach its minimum load within its ramp limit, and ramps toward it"]
+    names = _format_generator_names(rows)
+    return [f"{names} cannot reach their minimum load within their ramp limits, and ramp toward it"]
 
 
 def _format_generator_names(rows: IntegerArray) -> str:

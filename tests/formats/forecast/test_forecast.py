@@ -221,7 +221,7 @@ def test_devices_start_from_the_observed_or_else_the_published_setting():
 
 @pytest.mark.parametrize(
     ("p_max_mw", "generator_bus", "expected"),
-    [(180, 1, (95, 105)), (99, 1, (95, 99)), (20, 1, (20, 20)), (99, 3, (10, 10))],
+    [(180, 1, (95, 105)), (99, 1, (95, 99)), (20, 1, (20, 20)), (99, 3, (5, 5))],
 )
 def test_ramp_limits_stay_inside_the_generator_range(p_max_mw, generator_bus, expected):
     forecast = apply_previous_result(parse_lines("element,p_mw", f"gen.1,{p_max_mw}"), generator_bus)

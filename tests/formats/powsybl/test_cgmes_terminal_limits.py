@@ -186,7 +186,7 @@ def test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits(tmp_path
     assert compute_ramped_ranges(tmp_path, create_limited_unit(limit_mw), rows) == pytest.approx(expected_mw)
 
 
-@pytest.mark.parametrize(("measured_mw", "expected_mw"), [(150, [140, 0, 150, 10]), (0, [30, 30, 30, 30])])
+@pytest.mark.parametrize(("measured_mw", "expected_mw"), [(150, [140, 0, 150, 10]), (0, [10, 10, 10, 10])])
 def test_running_machine_supplies_the_minimum_of_its_unit(tmp_path, measured_mw, expected_mw):
     model = create_limited_unit(150, limits_mw=(60, 200))
     assert compute_ramped_ranges(tmp_path, model, f"gen.G3,{measured_mw}\ngen.G4,0") == pytest.approx(expected_mw)
