@@ -216,7 +216,8 @@ def test_prices_in_an_exported_state_give_no_warning(tmp_path):
 @pytest.mark.parametrize(
     ("table", "expected_status", "expected"),
     [
-        ("element,measured_p_mw\ngen.1,5", 2, "'gen.1' has no value"),
+        ("element,note\ngen.1,5", 2, "'gen.1' has no value"),
+        ("element,measured_p_mw\ngen.1,5", 2, "did you mean 'p_mw'"),
         ("element,p_mw\ngen1,5", 2, "'gen1' is unknown"),
         ("feeder,element,p_kw,note\nf,storage.old,5,x", 0, "not in the model are ignored: ['f storage.old']"),
     ],

@@ -257,7 +257,7 @@ def test_data_row_above_the_header_is_refused_in_the_tables_of_a_grid():
 
 
 def test_row_above_the_header_with_an_unknown_class_gets_a_warning():
-    (warning,) = parse_table(b"Total,1\nbsu.2,80\nelement,p_mw\n", "table", ELEMENT_COLUMNS).warnings
+    (warning,) = parse_table(b"Total,1\nbsu.2,80\nelement,p_mw\nbus.1,5\n", "table", ELEMENT_COLUMNS).warnings
     assert "line 2, ['bsu.2', '80'], is above the header" in warning
 
 
@@ -279,7 +279,8 @@ def test_unnamed_column_with_values_gets_a_warning(data, column_number):
 
 @pytest.mark.parametrize("data", [b",element,p_mw\n0,bus.1,10\n", b"element,p_mw,,\nbus.1,10, ,\n", b"element,p_mw,\n"])
 def test_pandas_index_and_empty_unnamed_column_get_no_warning(data):
-    assert not parse_table(data, "table", ELEMENT_COLUMNS).warnings
+    table = parse_table(data, "table", ELEMENT_COLUMNS)
+    assert table.warnings == (() if len(table.data) else ("table: the table has a header, but no rows",))
 
 
 @pytest.mark.parametrize("number", ["1,5", "-1,200.5"])

@@ -38,7 +38,12 @@ from tdopf.formats.forecast.rules import (
     find_representative_rows,
 )
 from tdopf.formats.forecast.terminal_limits import apply_generator_limits, apply_shared_limits, check_load_limits
-from tdopf.formats.forecast.versions import LENIENT_TABLE_VERSION, TABLE_VERSION, VERSION_1_VALUE_COLUMNS
+from tdopf.formats.forecast.versions import (
+    LENIENT_TABLE_VERSION,
+    SYNONYM_TABLE_VERSION,
+    TABLE_VERSION,
+    VERSION_1_VALUE_COLUMNS,
+)
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
@@ -75,7 +80,7 @@ _VALUE_COLUMNS_BY_VERSION = {
     ],
     **{
         version: [Column(name, column.kind) for name, column in VALUE_COLUMNS.items()]
-        for version in (LENIENT_TABLE_VERSION, TABLE_VERSION)
+        for version in range(LENIENT_TABLE_VERSION, TABLE_VERSION + 1)
     },
 }
 # The first and last section of a feeder's targets that each column of FeederOverrides lists.
@@ -124,8 +129,9 @@ def parse_forecast(
     header = index.header
     pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     is_lenient = table_version <= LENIENT_TABLE_VERSION
+    columns, ignores_synonyms = _VALUE_COLUMNS_BY_VERSION[table_version], table_version <= SYNONYM_TABLE_VERSION
     table = parse_table(
-        data, source, [*_NAME_COLUMNS, *_VALUE_COLUMNS_BY_VERSION[table_version]], is_lenient=is_lenient
+        data, source, [*_NAME_COLUMNS, *columns], is_lenient=is_lenient, ignores_synonyms=ignores_synonyms
     )
     warnings = list(table.warnings)
     values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)

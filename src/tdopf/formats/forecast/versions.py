@@ -1,6 +1,8 @@
 """The version of the rules by which a forecast table is read. A stored case keeps the version that accepted it."""
 
-TABLE_VERSION = 3
+TABLE_VERSION = 4
+# The newest that directory version 4 reads. It ignores a column such as status, whose name means another.
+SYNONYM_TABLE_VERSION = 3
 # The newest that directory version 3 reads. It accepts rows that a stray comma or quote has damaged, and a source's
 # q_mvar of 0 hides the power of less specific rows. It also has the earlier rules for islands and ramp origins,
 # and its bus.* and gen.* apply to every bus and generator.

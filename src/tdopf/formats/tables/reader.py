@@ -32,6 +32,7 @@ from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.resource_errors import raise_if_resource_error
 from tdopf.formats.tables.row_checks import abbreviate_cells, check_rows
+from tdopf.formats.tables.synonyms import find_meant_column
 from tdopf.model.errors import InputError
 from tdopf.model.identifiers import normalize_name
 
@@ -108,18 +109,21 @@ def read_file(path: Path) -> bytes:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenient: bool = False) -> Table:
+def parse_table(
+    data: bytes, source: str, columns: Sequence[Column], *, is_lenient: bool = False, ignores_synonyms: bool = False
+) -> Table:
     """Parse CSV or Parquet ``data``; ``source`` names it in error messages.
 
-    ``is_lenient`` omits the checks for damaged CSV rows, for a stored table that was accepted without them.
+    The options are for a stored table that was accepted without a check: ``is_lenient`` omits those for damaged CSV
+    rows, and ``ignores_synonyms`` that for other names of ``columns``.
     """
     problems, warnings = ProblemList(source), []
     try:
         if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
-            (cells, header), delimiter = _read_parquet(data, source, columns), ","
+            (cells, header), delimiter = _read_parquet(data, source, columns, ignores_synonyms), ","
         else:
             header, delimiter, body_offset = _find_header(data, source, columns)
-            matched = _match_header(header, source, columns)
+            matched = _match_header(header, source, columns, ignores_synonyms)
             if not is_lenient:
                 warnings += _check_title_rows(data[:body_offset], delimiter, matched, source)
             cells, is_regular = _read_csv(data, header, delimiter, body_offset, source, matched)
@@ -140,13 +144,17 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenie
         raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
     problems.raise_if_any()
     warnings += _describe_ignored_columns(header, source, columns)
-    return Table(source, _drop_blank_rows(pa.table(converted)), tuple(warnings))
+    if not len(rows := _drop_blank_rows(pa.table(converted))):
+        warnings.append(f"{source}: the table has a header, but no rows")
+    return Table(source, rows, tuple(warnings))
 
 
-def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, list[str]]:
+def _read_parquet(
+    data: bytes, source: str, columns: Sequence[Column], ignores_synonyms: bool
+) -> tuple[pa.Table, list[str]]:
     file = ParquetInput(data, source)
     header = file.schema.names
-    matched = _match_header(header, source, columns)
+    matched = _match_header(header, source, columns, ignores_synonyms)
     cells = file.read_columns([header[position] for position in matched])
     return pa.table(cells.columns, [column.name for column in matched.values()]), header
 
@@ -297,8 +305,10 @@ def _normalize_name(name: str) -> str:
     return re.sub(r"[\s-]+", "_", name.strip().lower())
 
 
-def _match_header(header: Sequence[str], source: str, columns: Sequence[Column]) -> dict[int, Column]:
-    """Map header positions to columns. Other columns are ignored, unless one resembles an absent declared column."""
+def _match_header(
+    header: Sequence[str], source: str, columns: Sequence[Column], ignores_synonyms: bool
+) -> dict[int, Column]:
+    """Map header positions to columns. Refuse a synonym of a declared column, and a misspelling of an absent one."""
     if len(header) > _MAX_COLUMN_COUNT:
         raise InputError(f"{source}: {len(header)} columns exceed the limit of {_MAX_COLUMN_COUNT} columns")
     names = [_normalize_name(name) for name in header]
@@ -311,7 +321,11 @@ def _match_header(header: Sequence[str], source: str, columns: Sequence[Column])
         if names.count(name) > 1:
             problems.add(f"the column {name!r} appears {names.count(name)} times")
     for original, name in zip(header, names, strict=True):
-        if name not in declared and (similar := difflib.get_close_matches(name, absent, n=1, cutoff=0.7)):
+        if name in declared:
+            continue
+        if not ignores_synonyms and (meant := find_meant_column(name, declared)):
+            problems.add(f"unknown column {original!r}; did you mean {meant!r}? If not, remove the column")
+        elif similar := difflib.get_close_matches(name, absent, n=1, cutoff=0.7):
             problems.add(f"unknown column {original!r}; did you mean {similar[0]!r}?")
     problems.raise_if_any()
     return {position: declared[name] for position, name in enumerate(names) if name in declared}

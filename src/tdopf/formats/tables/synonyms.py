@@ -1,0 +1,48 @@
+"""The names that other tools and their users give to tdopf's columns. Ignoring such a column would lose its values."""
+
+import re
+from collections.abc import Container
+
+# The patterns apply to a name's lower-case letters and digits. The first declared column that matches is the answer.
+_QUALIFIERS = "generator|gen|unit|branch|br|line|bus|element|device|der|battery|storage|is|initial|present|forecast|new"
+_UNITS = "per|in|[km]?(?:wh?|var?)|pu|pct|percent|usd|eur|flag|value|forecast"
+_ACTIVE_POWER, _VOLTAGE = "p|power|activepower|realpower", "v|vm|vmag|u|volt|voltage"
+_STEMS = {
+    "scale": "(?:load|power|capacity|pv)?(?:scale|scaling)?(?:factor|mult|multiplier|scale|scaling)|pmaxpu|irradiance",
+    "measured_p_mw": (
+        f"pg|output|(?:measured|actual|metered|observed|scada|current)(?:{_ACTIVE_POWER}|output)?|"
+        f"(?:{_ACTIVE_POWER})(?:meas|measured|actual)"
+    ),
+    "p_mw": (
+        f"(?:max|available|avail|measured|load)?(?:{_ACTIVE_POWER})(?:d|g|l|max|set|avail|available|load)?|"
+        "(?:available|avail|max)?[km]w|load|demand|generation|output|capacity"
+    ),
+    "in_service": (
+        "status|state|(?:in|outof)?service(?:status)?|inserv|oos|enabled?|disabled?|active|inactive|on|off|onoff|"
+        "online|offline|(?:un)?availab(?:le|ility)|outaged?|out|trip(?:ped)?|(?:dis)?connected|open|closed|committed|"
+        "running|(?:de)?energi[sz]ed"
+    ),
+    "q_mvar": "(?:load)?(?:q|reactive|reactivepower)(?:d|g|l|set|load)?|(?:load|demand)?[km]var",
+    "cost_per_mw2h": "c2|quadratic(?:cost)?|(?:marginal)?costquadratic|costper[km]w2h?",
+    "cost_per_mwh": "c1|(?:marginal|linear|variable|energy|offer|bid)?(?:cost|price)|offer|bid",
+    "stored_kwh": "so[ce]|stateof(?:charge|energy)|charge|(?:[km]wh|energy)?stored(?:energy)?|energy|[km]wh",
+    "setting": "(?:tap|step)s?(?:pos|position|ratio|number|num|setting)?|position|ratio|sections",
+    "hold": "held|lock(?:ed)?|fixed|frozen|freeze|blocked",
+    "voltage_min_pu": f"(?:{_VOLTAGE})(?:pu)?(?:min|low|lower)|(?:min|minimum|lower)(?:{_VOLTAGE})",
+    "voltage_max_pu": f"(?:{_VOLTAGE})(?:pu)?(?:max|high|upper)|(?:max|maximum|upper)(?:{_VOLTAGE})",
+    "voltage_margin_pu": f"(?:{_VOLTAGE}|safety)?margin",
+    "rating_scale": "derat(?:e|ing)(?:factor)?|rating(?:factor|multiplier)|smaxpu",
+    "rating_mva": "rate[a1]?|rating|snom|smax|(?:thermal|flow)?(?:limit|rating)|mva",
+    "ampacity_scale": "ampacity(?:factor|multiplier)?|derat(?:e|ing)(?:factor)?|ratingscale",
+    "source_ratio": "(?:source|substation|ltc)?(?:tap|ratio)",
+}
+_PATTERNS = {name: re.compile(f"(?:{_QUALIFIERS})*(?:{stems})(?:{_UNITS})*") for name, stems in _STEMS.items()}
+
+
+def find_meant_column(name: str, declared_names: Container[str]) -> str | None:
+    """Return the one of ``declared_names`` that the undeclared ``name`` usually means."""
+    letters = re.sub(r"[\W_]", "", name.lower())
+    matches = (
+        column for column, pattern in _PATTERNS.items() if column in declared_names and pattern.fullmatch(letters)
+    )
+    return next(matches, None)
