@@ -4,13 +4,14 @@
 
 **Cause.** After the correction, the clock's error counted as their age.
 
-**Fix.** The supervisor records each step back of its wall clock. A later jump ahead is a *correction* until those steps are made up, and reads
-subtract it from the age of each case that was dated in between.
+**First fix.** The supervisor recorded each step back of its wall clock, and counted a later jump ahead as a correction. That missed a clock that
+was behind from the first start, or fell behind while the cluster was stopped: its correction equals the step after a virtual machine's pause.
 
-**Cost.** A stop or suspension that follows a step back counts as a correction too, so those cases stay readable for that much longer. Their blobs were kept that long already.
+**Fix.** No rule is right for both, so reads take the harmless error. They now omit the same gaps from a result's age as collections do: every
+jump ahead, and the time for which the cluster was stopped. A result is thus served exactly as long as its blobs are kept. The record of steps back, 45 lines, is deleted.
 
-**Limit.** If the clock was behind from the cluster's first start, or fell behind gradually or while the cluster was stopped, there is no step back. Its correction then equals
-the step after a virtual machine's pause, after which the results have expired, so no rule is right for both. A longer period makes them readable again.
+**Cost.** After a pause or a stop of one machine, its results stay readable for that much longer. Treating that as a fault was the wrong guess: the
+blobs were there all along.
 
-**Tests.** `test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable` in `tests/cluster/runtime/test_clock_faults.py`, whose expected
-failure is the limit, and `test_retention_period_of_a_single_clock_excludes_its_corrections` in `test_clock.py`.
+**Tests.** `test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable` in `tests/cluster/runtime/test_clock_faults.py`, whose second case
+failed before, and `test_retention_period_of_a_single_clock_excludes_its_corrections` in `test_clock.py`.

@@ -207,9 +207,7 @@ def test_retention_period_of_a_single_clock_excludes_its_corrections(errors, pub
         history = history.add_reading(wall_time, 0.0).add_reading(wall_time + 3600, 3600.0)
     case = create_finished_case(START + publication_index * 3600 + errors[publication_index] * DAY + 1800)
     for age_days in (29, 31):
-        assert apply_retention(GRID, case, START + age_days * DAY, history.corrections).result_expired == (
-            age_days > 30
-        )
+        assert apply_retention(GRID, case, START + age_days * DAY, history.gaps).result_expired == (age_days > 30)
 
 
 def test_resumed_host_without_a_majority_has_no_upper_bound_in_the_past():

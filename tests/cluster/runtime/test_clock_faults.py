@@ -18,7 +18,6 @@ from testbed.clocks import advance_clocks, enable_clock_faults, set_clock_error,
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until, wait_until_async
 from testbed.deployment import start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history
-from tests.support.known_failures import mark_known_failure
 
 DAY = 86400.0
 
@@ -50,9 +49,7 @@ def test_jump_of_a_single_machines_clock_deletes_no_result(tmp_path, monkeypatch
         wait_until(lambda: not cluster.run(lambda context: is_kept(context, 1e-6)))
 
 
-@pytest.mark.parametrize(
-    "was_right", [True, pytest.param(False, marks=mark_known_failure("a first correction looks like a suspension"))]
-)
+@pytest.mark.parametrize("was_right", [True, False])
 def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable(tmp_path, monkeypatch, was_right):
     async def publish_and_correct_clock(context):
         grid = GridDriver(context)

@@ -28,7 +28,6 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import apply_retention, get_retention_start
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, get_prefix_end
 from tdopf.cluster.runtime.clock import TimeRange
-from tdopf.cluster.runtime.clock_history import count_gap_seconds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
@@ -62,7 +61,7 @@ def expire_case(
     start = get_retention_start(case)
     latest_start = max(now.latest, case.finished_at or start) if has_single_clock else now.latest
     bounded = replace(case, finished_before=min(start, latest_start))
-    expired = apply_retention(grid, bounded, now.earliest - count_gap_seconds(clock_gaps, start, now.earliest))
+    expired = apply_retention(grid, bounded, now.earliest, clock_gaps)
     return case if expired == bounded and start <= latest_start else expired
 
 

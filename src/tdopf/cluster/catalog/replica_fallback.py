@@ -115,7 +115,7 @@ class CaseFinder:
             check_correction_not_lost(grid, case)
         bounds, state = CLUSTER_CLOCK.get_bounds(), CLUSTER_CLOCK.state
         now = CLUSTER_CLOCK.get_time() if state and state.is_confirmed else bounds.latest
-        corrections = CLUSTER_CLOCK.get_corrections()
+        corrections = CLUSTER_CLOCK.get_gaps()
         # The known lower bound of an unconfirmed state may come from a minority of clocks.
         earliest = time.monotonic() + state.bounds.earliest if state and not state.is_confirmed else bounds.earliest
         current = apply_retention(grid, case, earliest, corrections)

@@ -17,7 +17,8 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, NoResultError
 from tdopf.cluster.catalog.marks import Mark, compute_mark
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication, SequenceRange
-from tdopf.cluster.runtime.clock import ClockCorrection
+from tdopf.cluster.runtime.clock import TimeRange
+from tdopf.cluster.runtime.clock_history import count_gap_seconds
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
@@ -239,17 +240,16 @@ def get_retention_start(case: CaseRecord) -> float:
 
 
 def apply_retention(
-    grid: GridRecord, case: CaseRecord, earliest_now: float, corrections: Iterable[ClockCorrection] = ()
+    grid: GridRecord, case: CaseRecord, earliest_now: float, clock_gaps: Iterable[TimeRange] = ()
 ) -> CaseRecord:
     """Return ``case`` with the expiry flags that the grid's policy implies. The latest result never expires.
 
-    Its age excludes the error that ``corrections`` show for the clock that dated it.
+    Its age excludes ``clock_gaps``, in which a single clock may have been corrected.
     """
     if case.finished_at is None or (grid.latest and grid.latest.case.case_id == case.case_id):
         return case
     start = get_retention_start(case)
-    errors = [each.error_seconds for each in corrections if each.readings.earliest <= start <= each.readings.latest]
-    age, policy = earliest_now - start - max(errors, default=0.0), grid.policy
+    age, policy = earliest_now - start - count_gap_seconds(clock_gaps, start, earliest_now), grid.policy
     is_result_old, are_nodes_old = (
         period is not None and age > period
         for period in (policy.result_retention_seconds, policy.nodes_retention_seconds)

@@ -41,13 +41,6 @@ class ClockSample(NamedTuple):
     confirmed_offset: float | None  # Its cluster time, if a majority of clocks has ever confirmed that.
 
 
-class ClockCorrection(NamedTuple):
-    """A forward jump of a wall clock that had been set back."""
-
-    readings: TimeRange  # What the clock showed from that setback to the jump.
-    error_seconds: float  # How far those readings were behind, at most.
-
-
 class ClockState(msgspec.Struct, frozen=True):
     """Cluster time as an offset from the monotonic clock, which all processes of a host share."""
 
@@ -59,7 +52,7 @@ class ClockState(msgspec.Struct, frozen=True):
     peer_lead_seconds: float = 0.0  # How far the peers' latest time was ahead of ``offset``, when any last answered.
     sent_at: float | None = None  # On the sender's monotonic clock. Directory version 3 does not send it.
     compared_at: float | None = None  # Likewise: when the comparison of the clocks began.
-    corrections: tuple[ClockCorrection, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
+    gaps: tuple[TimeRange, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
 
     @property
     def has_agreement(self) -> bool:
@@ -205,8 +198,8 @@ class ClusterClock:
         earliest, latest = self.state.known_bounds if self.state else (0.0, 0.0)
         return TimeRange(now + earliest, now + latest)
 
-    def get_corrections(self) -> tuple[ClockCorrection, ...]:
-        return self.state.corrections if self.state else ()
+    def get_gaps(self) -> tuple[TimeRange, ...]:
+        return self.state.gaps if self.state else ()
 
     def get_min_age(self, timestamp: float) -> float:
         """Return a lower bound of the seconds since the past event that has ``timestamp``.

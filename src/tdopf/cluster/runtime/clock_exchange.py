@@ -71,8 +71,7 @@ class ClockKeeper:
     async def get_state(self) -> ClockState:
         await self._has_state.wait()
         assert self._state is not None
-        corrections = self._history.corrections if len(self._context.config.hosts) == 1 else ()
-        return msgspec.structs.replace(self._state, sent_at=time.monotonic(), corrections=corrections)
+        return msgspec.structs.replace(self._state, sent_at=time.monotonic(), gaps=self.read_clocks().gaps)
 
     async def compare_clocks_periodically(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -7,15 +7,13 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from tdopf.cluster.runtime.clock import CLOCK_TOLERANCE_SECONDS, ClockCorrection, TimeRange
+from tdopf.cluster.runtime.clock import CLOCK_TOLERANCE_SECONDS, TimeRange
 from tdopf.filesystem.durability import write_durably
 
 logger = logging.getLogger(__name__)
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _MAX_GAP_COUNT = 1000
-_MAX_CORRECTION_COUNT = 100
-_PROPAGATION_SECONDS = 10.0  # For this long after a jump, a node may still use the earlier time.
 
 
 class ClockHistory(msgspec.Struct, frozen=True):
@@ -24,9 +22,6 @@ class ClockHistory(msgspec.Struct, frozen=True):
     gaps: tuple[TimeRange, ...] = ()
     confirmed_offset: float | None = None  # Of cluster time from the monotonic clock of the boot ``boot_id``.
     boot_id: str = ""
-    setback_seconds: float = 0.0  # By how much the clock was set back, less its forward jumps since.
-    setback_time: float = 0.0  # The earliest reading since ``setback_seconds`` was 0.
-    corrections: tuple[ClockCorrection, ...] = ()
 
     def add_reading(self, wall_time: float, elapsed_seconds: float) -> "ClockHistory":
         """Return the history after a reading that followed the last one by ``elapsed_seconds`` of monotonic time."""
@@ -36,29 +31,7 @@ class ClockHistory(msgspec.Struct, frozen=True):
             gaps.append(TimeRange(expected_time, wall_time))
         if len(gaps) > _MAX_GAP_COUNT:
             gaps[:2] = [TimeRange(gaps[0].earliest, gaps[1].latest)]
-        history = replace(self, wall_time=wall_time, gaps=tuple(gaps))
-        if wall_time < expected_time - CLOCK_TOLERANCE_SECONDS:
-            return history._add_setback(wall_time - elapsed_seconds, expected_time - wall_time)
-        if wall_time > expected_time + CLOCK_TOLERANCE_SECONDS and self.setback_seconds:
-            return history._add_correction(expected_time, wall_time - expected_time)
-        return history
-
-    def _add_setback(self, start_time: float, jump_seconds: float) -> "ClockHistory":
-        setback_time = min(start_time, self.setback_time) if self.setback_seconds else start_time
-        return replace(self, setback_seconds=self.setback_seconds + jump_seconds, setback_time=setback_time)
-
-    def _add_correction(self, end_time: float, jump_seconds: float) -> "ClockHistory":
-        """The jump also adds to the error of each earlier, partial correction of the same setback."""
-        readings = TimeRange(self.setback_time, end_time + _PROPAGATION_SECONDS)
-        corrections = tuple(
-            each._replace(error_seconds=each.error_seconds + jump_seconds)
-            if each.readings.earliest == self.setback_time
-            else each
-            for each in (*self.corrections, ClockCorrection(readings, 0.0))
-        )
-        remaining_seconds = self.setback_seconds - jump_seconds
-        setback_seconds = remaining_seconds if remaining_seconds > CLOCK_TOLERANCE_SECONDS else 0.0
-        return replace(self, setback_seconds=setback_seconds, corrections=corrections[-_MAX_CORRECTION_COUNT:])
+        return replace(self, wall_time=wall_time, gaps=tuple(gaps))
 
 
 def count_gap_seconds(gaps: Iterable[TimeRange], start_time: float, end_time: float) -> float:
