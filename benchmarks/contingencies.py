@@ -17,7 +17,8 @@ from tdopf.client import Client
 from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.formats.result.decoding import decode_transmission_tables
 from tdopf.model.contingency import OperatingPoint, Outage, list_outages
-from tdopf.model.result import TRANSMISSION_SCHEMAS, build_transmission_solution
+from tdopf.model.result import build_transmission_solution
+from tdopf.model.result_tables import SOLUTION_TABLES
 from tdopf.solver.contingency.screening import OutageScreener, load_screening_kernels
 from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS
 from testbed.cluster import start_cluster
@@ -50,7 +51,7 @@ def measure_cluster(arguments, report):
         report["screening"]["core_seconds"] = sum_cpu_seconds(cluster) - cpu_seconds
         report["report bytes"] = sum(len(result.read_contingency_file(name)) for name in ("outages", "violations"))
         report["listed violations"] = result.read_contingency_table("violations")["limit"].value_counts().to_dict()
-        files = {f"{name}.parquet": result.read_file(f"{name}.parquet") for name in TRANSMISSION_SCHEMAS}
+        files = {table.file_name: result.read_file(table.file_name) for table in SOLUTION_TABLES if not table.condition}
         solution = build_transmission_solution(decode_transmission_tables(files))
         names = result.read_contingency_table("outages").query("status == 'not_converged'")["outage"]
         unsolved = [Outage(name.startswith("gen"), int(name.split(".")[1]) - 1) for name in names]

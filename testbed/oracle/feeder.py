@@ -10,7 +10,7 @@ from scipy.sparse.linalg import spsolve
 from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.ratings import compute_conductor_mva, scale_ratings
 from testbed.oracle.excesses import add_limit_groups, list_limit_groups
-from testbed.oracle.loads import compute_port_current, define_load_current
+from testbed.oracle.loads import compute_port_current, define_load_current, define_served_load_current
 from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
 
 _REGION_OVERLAP = 1e-7  # Leaves an interior where a voltage limit coincides with a load's edge.
@@ -21,11 +21,12 @@ _SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [vol
 class FeederModel:
     """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
 
-    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None, load_origin=None):
+    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None, load_origin=None, shortage=None):
         """With ``pricing``, a ``PricedLimits``, the voltage and current limits are ``limit_groups``.
 
         ``load_origin`` holds node voltages and an offset. Each load port then keeps the formula of its voltage there
         plus that offset, and stays within that formula's range, extended to that voltage.
+        Under the policy ``shortage``, the variable ``shed`` is the fraction of every load that is shed.
         """
         scale = conditions.rating_scale
         self._circuit = circuit = feeder.circuit if scale is None else scale_ratings(feeder.circuit, scale)
@@ -35,9 +36,18 @@ class FeederModel:
         limit_count = 2 * len(circuit.voltage_limits.port) + 2 * conductor_count + len(circuit.elements.rated.max_amps)
         excess_count = 2 * limit_count if pricing else 0
         self.program = Program(
-            boundary=3, real=state_count, imaginary=state_count, p=der_count, q=der_count, excess=excess_count
+            boundary=3,
+            real=state_count,
+            imaginary=state_count,
+            p=der_count,
+            q=der_count,
+            excess=excess_count,
+            shed=int(bool(shortage)),
         )
         variables = self.program.variables
+        self.shed_cost = shortage.lost_load_price_per_mwh * conditions.load_kw.clip(0).sum() / 1000 if shortage else 0.0
+        self.program.bound_variables("shed", 0, 1)
+        self.program.add_cost(self.shed_cost, variables["shed"])
         state = variables["real"] + 1j * variables["imaginary"]
         self.voltage = state[:node_count]
         series_current, source_current = state[node_count:][:conductor_count], state[node_count + conductor_count :]
@@ -151,7 +161,10 @@ class FeederModel:
         for model in np.unique(loads.model).tolist():
             rows = np.flatnonzero(loads.model[owner] == model)
             inputs = [voltage[rows].real, voltage[rows].imag]
-            real, imaginary = self.program.apply_function(define_load_current(model), inputs, parameters[rows].T)
+            function, shed = define_load_current(model), self.program.variables["shed"]
+            if shed.shape[0]:
+                function, inputs = define_served_load_current(model), [*inputs, shed[np.zeros(len(rows), int)]]
+            real, imaginary = self.program.apply_function(function, inputs, parameters[rows].T)
             currents.append(ports[rows].T @ (real + 1j * imaginary))
         admittance = power.conj() / loads.rated_voltage_pu**2
         return self.program.sum_expressions(*currents), ports.T @ scale_rows(admittance[owner], voltage)

@@ -18,6 +18,17 @@ def define_load_current(model):
     return define_function(f"load_current_{model}", 2, 15, partial(_compute_load_current, model))
 
 
+@cache
+def define_served_load_current(model):
+    """As ``define_load_current``, with the shed fraction as a third input."""
+
+    def compute_current(real_voltage, imaginary_voltage, shed, p, q, *parameters):
+        served = (1 - shed) * p, (1 - shed) * q
+        return _compute_load_current(model, real_voltage, imaginary_voltage, *served, *parameters)
+
+    return define_function(f"served_load_current_{model}", 3, 15, compute_current)
+
+
 def _compute_load_current(model, real_voltage, imaginary_voltage, p, q, rated_voltage, *parameters):
     u = casadi.sqrt(real_voltage**2 + imaginary_voltage**2) / rated_voltage
     factors = _compute_factors(model, u, *parameters)

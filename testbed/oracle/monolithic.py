@@ -21,6 +21,7 @@ from testbed.oracle.program import (
 from testbed.oracle.transmission import build_transmission_program
 
 INITIAL_EDGE_WIDTH_PU = 2**-9
+_RESIDUE = 1e-8  # Of an inactive slack, in pu or as a fraction.
 _SQUARED_DISTANCE = define_function("squared_distance", 1, 1, lambda value, center: [(value - center) ** 2])
 
 
@@ -54,7 +55,8 @@ class CombinedSolution:
 
 @dataclass(frozen=True)
 class MonolithicResult(CombinedSolution):
-    objective: float  # $/h, without the secondary costs and the cost of excesses.
+    objective: float  # $/h, without the secondary costs, the cost of excesses and penalty_cost.
+    penalty_cost: float  # Of shed load and branch overloads.
     secondary_cost: float
     iteration_count: int
     variable_count: int
@@ -62,7 +64,7 @@ class MonolithicResult(CombinedSolution):
 
 
 def solve_monolithic_grid(grid, forecast=None, **options):
-    return solve_monolithic(*resolve_forecast(grid, forecast), **options)
+    return solve_monolithic(*resolve_forecast(grid, forecast), shortage=grid.header.settings.shortage, **options)
 
 
 def resolve_forecast(grid, forecast):
@@ -76,10 +78,11 @@ def resolve_forecast(grid, forecast):
 class CombinedModel:
     """The transmission network coupled to a ``FeederModel`` of each feeder."""
 
-    def __init__(self, network, feeders, conditions, models, use_flow_variables=False):
+    def __init__(self, network, feeders, conditions, models, use_flow_variables=False, shortage=None):
+        self._shortage = shortage
         self._network, self._conditions, self._models = network, conditions, models
         self.master = master = build_transmission_program(
-            network, [each.bus_number for each in feeders], use_flow_variables
+            network, [each.bus_number for each in feeders], use_flow_variables, shortage
         )
         generation_mva = network.base_mva * (master.variables["p"] + 1j * master.variables["q"])
         _add_secondary_costs(master, generation_mva, network.secondary_costs)
@@ -111,11 +114,17 @@ class CombinedModel:
         )
         pairs = zip(models, feeder_xs, strict=True)
         penalty = sum(model.excess_weights @ (model.program.variables["excess"] @ each) ** 2 for model, each in pairs)
+        penalty_cost = sum(model.shed_cost * each.shed_fraction for model, each in zip(models, solutions, strict=True))
+        if shortage := self._shortage:
+            overload_mva = (self.master.variables["overload"] @ master_x).sum()
+            penalty_cost += shortage.lost_load_price_per_mwh * (self.master.variables["shed"] @ master_x).sum()
+            penalty_cost += (shortage.branch_overload_price_per_mvah or 0.0) * overload_mva
         return MonolithicResult(
             transmission,
             solutions,
             boundaries=(self.master.variables["boundary"] @ master_x).reshape(-1, 3),
-            objective=float(output["f"]) - secondary_cost - penalty,
+            objective=float(output["f"]) - secondary_cost - penalty - penalty_cost,
+            penalty_cost=penalty_cost,
             secondary_cost=secondary_cost,
             iteration_count=sum(run.iteration_count for run in runs),
             variable_count=len(x),
@@ -124,21 +133,30 @@ class CombinedModel:
 
 
 def solve_monolithic(
-    network, feeders=(), conditions=(), *, pricings=None, use_flow_variables=False, edge_width_pu=1e-5, **options
+    network,
+    feeders=(),
+    conditions=(),
+    *,
+    pricings=None,
+    shortage=None,
+    use_flow_variables=False,
+    edge_width_pu=1e-5,
+    **options,
 ):
     """Return a local optimum with the devices at ``device_setting``, or raise ``IpoptError``; ``options`` are Ipopt's.
 
     The loads' edges are first smoothed widely. While some load ends inside a smoothed part, the solve continues with
     a narrower one, down to ``edge_width_pu``; a reduction after which Ipopt fails is repeated more gently.
-    ``pricings`` has the ``PricedLimits`` of each feeder, in a grid with emergency limits.
+    ``pricings`` has the ``PricedLimits`` of each feeder, in a grid with emergency limits. Under the policy
+    ``shortage``, buses and feeders shed load, and branches are overloaded, at its prices.
     """
     start, runs, reduction = {}, [], 6.0
     solved_width_pu = reduction * INITIAL_EDGE_WIDTH_PU
     while solved_width_pu > edge_width_pu:
         width_pu = max(edge_width_pu, solved_width_pu / reduction)
         rows = zip(feeders, conditions, pricings or [None] * len(feeders), strict=True)
-        models = [FeederModel(feeder, each, width_pu, pricing) for feeder, each, pricing in rows]
-        combined = CombinedModel(network, feeders, conditions, models, use_flow_variables)
+        models = [FeederModel(feeder, each, width_pu, pricing, shortage=shortage) for feeder, each, pricing in rows]
+        combined = CombinedModel(network, feeders, conditions, models, use_flow_variables, shortage)
         runs.append(run := combined.run_ipopt(start, options))
         if not run.has_succeeded:
             reduction = (solved_width_pu / width_pu) ** 0.5
@@ -172,13 +190,18 @@ def _couple_programs(master, feeder_programs):
 
 def _extract_feeder_solution(model, x, conditions):
     power_kva = 1000 * (model.der_power_mva @ x)
-    return FeederSolution(model.voltage @ x, power_kva.real.copy(), power_kva.imag.copy(), conditions.device_setting)
+    setpoints = power_kva.real.copy(), power_kva.imag.copy(), conditions.device_setting
+    shed_fraction = float((model.program.variables["shed"] @ x).sum())
+    return FeederSolution(model.voltage @ x, *setpoints, shed_fraction=shed_fraction * (shed_fraction > _RESIDUE))
 
 
 def _extract_transmission_solution(network, program, x, multipliers):
     values = {name: expression @ x for name, expression in program.variables.items()}
     price = np.zeros(len(network.buses.number))
     price[network.buses.in_service] = multipliers[: network.buses.in_service.sum()] / network.base_mva
+    buses, shed_mva = network.buses, None
+    if (is_shed := values["shed"] > _RESIDUE * network.base_mva).any():
+        shed_mva = values["shed"] * is_shed * (1 + 1j * buses.load_mvar / np.where(is_shed, buses.load_mw, np.inf))
     return TransmissionSolution(
         voltage_pu=values["voltage"],
         angle_deg=np.degrees(values["angle"]),
@@ -189,4 +212,5 @@ def _extract_transmission_solution(network, program, x, multipliers):
         boundary_q_mvar=values["boundary"][2::3].copy(),
         dc_line_power=network.dc_lines
         and np.append(values["dc_p"], values["dc_q"]).reshape(4, -1).T * [-1, 1, 1, 1] * network.base_mva,
+        shed_mva=shed_mva,
     )

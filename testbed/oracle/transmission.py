@@ -7,6 +7,8 @@ import casadi
 import numpy as np
 from scipy import sparse
 
+from tdopf.model.branch_ratings import compute_end_limits, get_current_limits
+from tdopf.model.shortage import select_overload_ratings
 from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
 
 
@@ -27,10 +29,11 @@ def _define_polynomial(coefficient_count):
     )
 
 
-def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=False):
+def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=False, shortage=None):
     """The first rows are the active power balances of the buses in service, with the load on the right negated.
 
-    Variable group ``boundary`` holds (bus voltage, MW, Mvar) of each feeder.
+    Variable group ``boundary`` holds (bus voltage, MW, Mvar) of each feeder. Under the policy ``shortage``, ``shed``
+    holds the shed MW of each bus, and ``overload`` the excess in MVA of each branch in service.
     """
     buses, generators, base_mva = network.buses, network.generators, network.base_mva
     bus_count, generator_count = len(buses.number), len(generators.bus_index)
@@ -38,6 +41,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     flow_count = 2 * network.branches.in_service.sum() * use_flow_variables
     lines = network.dc_lines
     line_count = 0 if lines is None else len(lines.from_index)
+    overload_price = shortage and shortage.branch_overload_price_per_mvah
     program = Program(
         voltage=bus_count,
         angle=bus_count,
@@ -52,6 +56,8 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
         dc_epigraph=0 if lines is None else len(_list_segments(lines.cost, lines.in_service)[1]),
         flow_p=flow_count,
         flow_q=flow_count,
+        shed=bus_count if shortage else 0,
+        overload=network.branches.in_service.sum() if overload_price else 0,
         boundary=3 * len(feeder_bus_numbers),
     )
     variables = program.variables
@@ -74,6 +80,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     to_bus = sparse.eye_array(bus_count, format="csr")[buses.in_service].tocsc()
     (squared_voltage,) = program.apply_function(SQUARE, [variables["voltage"]])
     converter_bus = np.zeros(0, int) if lines is None else np.append(lines.from_index, lines.to_index)
+    shed_mva = _add_shedding(program, buses, shortage)
     for name, flow, draw, shunt, load in (
         ("p", flow_p, variables["boundary"][1::3], buses.shunt_mw, buses.load_mw),
         ("q", flow_q, variables["boundary"][2::3], -buses.shunt_mvar, buses.load_mvar),
@@ -84,6 +91,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
             to_bus[:, host] @ draw / base_mva,
             -to_bus[:, generators.bus_index] @ variables[name],
             -to_bus[:, converter_bus] @ variables[f"dc_{name}"],
+            -to_bus @ (shed_mva.real if name == "p" else shed_mva.imag) / base_mva,
             lower=-to_bus @ load / base_mva,
             upper=-to_bus @ load / base_mva,
         )
@@ -92,10 +100,13 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
         program.add_constraints(flow_p, -variables["flow_p"])
         program.add_constraints(flow_q, -variables["flow_q"])
         (squared_flow,) = program.apply_function(SQUARED_MAGNITUDE, [variables["flow_p"], variables["flow_q"]])
-    rating = np.tile(network.branches.rating_mva[branch_indices], 2) / base_mva
+    hard_limits = select_overload_ratings(network.branches, shortage)
+    if overload_price:
+        _add_overloads(program, network, hard_limits, squared_flow, own_bus, overload_price)
+    rating = np.tile(hard_limits.rating_mva[branch_indices], 2) / base_mva
     program.add_constraints(squared_flow[rating < np.inf], lower=-np.inf, upper=rating[rating < np.inf] ** 2)
-    if network.branches.max_mva_per_pu is not None:
-        current = network.branches.max_mva_per_pu[branch_indices].T.ravel() / base_mva
+    if hard_limits.max_mva_per_pu is not None:
+        current = hard_limits.max_mva_per_pu[branch_indices].T.ravel() / base_mva
         ends = np.flatnonzero(current < np.inf)
         allowed = scale_rows(current[ends] ** 2, squared_voltage[own_bus[ends]])
         program.add_constraints(squared_flow[ends], -allowed, lower=-np.inf, upper=0)
@@ -119,6 +130,35 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     for name, curves in cost_curves.items():
         _add_cost(program, curves, generators.in_service, variables[name] * base_mva, variables[f"{name}_epigraph"])
     return program
+
+
+def _add_shedding(program, buses, shortage):
+    """Return the shed MVA of each bus."""
+    shed_mw = program.variables["shed"]
+    if shortage is None:
+        return sparse.csr_array((len(buses.number), program.variable_count))
+    is_consumer = buses.in_service & (buses.load_mw > 0) & (True if buses.is_internal is None else ~buses.is_internal)
+    program.bound_variables("shed", 0, np.where(is_consumer, buses.load_mw, 0))
+    program.add_cost(shortage.lost_load_price_per_mwh, shed_mw)
+    return scale_rows(1 + 1j * buses.load_mvar / np.where(is_consumer, buses.load_mw, np.inf), shed_mw)
+
+
+def _add_overloads(program, network, hard_limits, squared_flow, own_bus, price):
+    """Limit both ends of each branch that has a higher hard limit to its rating plus its overload."""
+    branches, base_mva, variables = network.branches, network.base_mva, program.variables
+    is_priced = (compute_end_limits(hard_limits) > compute_end_limits(branches)).any(axis=1)[branches.in_service]
+    program.bound_variables("overload", 0, np.where(is_priced, np.inf, 0))
+    program.add_cost(price, variables["overload"])
+    excess = sparse.vstack([variables["overload"]] * 2, format="csr") / base_mva
+    rating = np.tile(branches.rating_mva[branches.in_service], 2) / base_mva
+    ends = np.flatnonzero(np.tile(is_priced, 2) & (rating < np.inf))
+    (squared_excess,) = program.apply_function(SQUARE, [excess[ends]])
+    widening = scale_rows(2 * rating[ends], excess[ends])
+    program.add_constraints(squared_flow[ends], -squared_excess, -widening, lower=-np.inf, upper=rating[ends] ** 2)
+    current = get_current_limits(branches)[branches.in_service].T.ravel() / base_mva
+    if len(ends := np.flatnonzero(np.tile(is_priced, 2) & (current < np.inf))):
+        allowed = scale_rows(current[ends], variables["voltage"][own_bus[ends]]) + excess[ends]
+        program.add_constraints(squared_flow[ends], -program.apply_function(SQUARE, [allowed])[0], lower=-np.inf)
 
 
 def _add_reactive_capability(program, generators, base_mva):

@@ -20,30 +20,31 @@ from tdopf.formats.result.decoding import (
 )
 from tdopf.formats.result.encoding import compute_initial_state_digest, compute_result_digest, compute_tables_digest
 from tdopf.formats.result.excesses import decode_excesses
-from tdopf.formats.result.files import INITIAL_STATE_FILE, LIMITS_FILE, VIOLATIONS_FILE, read_result_directory
+from tdopf.formats.result.files import INITIAL_STATE_FILE, VIOLATIONS_FILE, read_result_directory
 from tdopf.local.forked_map import map_in_forks
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
-from tdopf.model.result import (
-    BUS_PRICE_SCHEMA,
-    DER_PRICE_SCHEMA,
-    FEEDER_SCHEMAS,
-    LIMIT_PRICE_SCHEMA,
-    LIMITS_SCHEMA,
-    Columns,
-)
+from tdopf.model.result import Columns, get_shed_fractions
+from tdopf.model.result_tables import DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
-from tdopf.verification.grid import VerificationReport, verify_grid, verify_transmission
-from tdopf.verification.summary import verify_prices, verify_summary
+from tdopf.verification.grid import (
+    VerificationReport,
+    collect_excesses,
+    list_shedding_feeders,
+    verify_grid,
+    verify_transmission,
+)
+from tdopf.verification.shortage import verify_causes, verify_feeder_shedding
+from tdopf.verification.summary import summarize_degradation, verify_prices, verify_summary
 
 _FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
 
 _FEEDERS_PER_TASK = 16
-_PRICE_SCHEMAS = {"buses.parquet": BUS_PRICE_SCHEMA, "ders.parquet": DER_PRICE_SCHEMA, LIMITS_FILE: LIMIT_PRICE_SCHEMA}
+_PRICED_TABLES = [table for table in RESULT_TABLES if table.price_schema and table.origin is not Origin.DERIVED]
 
 
 def verify_result(
@@ -55,13 +56,17 @@ def verify_result(
     forecast = forecast or create_empty_forecast(header)
     if summary.get("degraded"):
         decode_named_table(files, VIOLATIONS_FILE, ())
+    if summary.get("unserved_mw"):
+        decode_named_table(files, SHEDDING.file_name, ())
     if INITIAL_STATE_FILE in files or summary.get("initial_state_digest"):
         decode_named_table(files, INITIAL_STATE_FILE, ())
         forecast = apply_initial_state(forecast, index_grid(grid), files[INITIAL_STATE_FILE])
     network, transmission = forecast.transmission, decode_transmission_tables(files)
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
     tables_by_feeder = decode_feeder_tables(files, header.feeder_names)
-    stated_limits = decode_rows_by_feeder(files, LIMITS_FILE, LIMITS_SCHEMA)
+    stated_limits = decode_rows_by_feeder(files, LIMITS)
+    shedding = transmission.get(SHEDDING.name)
+    shed_fractions = get_shed_fractions(shedding)
     stated_excesses, emergency_limits = decode_excesses(files), header.settings.emergency_limits
 
     def verify_feeder_tables(index: int) -> _FeederOutcome:
@@ -70,8 +75,11 @@ def verify_result(
         conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
         recorder = ExcessRecorder(emergency_limits) if emergency_limits else None
-        check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva, recorder=recorder)
-        return check, limits, compute_tables_digest(tables, FEEDER_SCHEMAS)
+        shed_fraction = shed_fractions.get(feeder.name, 0.0)
+        check, limits = verify_feeder(
+            feeder, conditions, tables, bus_voltage_pu, network.base_mva, recorder=recorder, shed_fraction=shed_fraction
+        )
+        return check, limits, compute_tables_digest(tables, FEEDER_TABLES)
 
     outcomes = map_in_forks(verify_feeder_tables, len(grid.feeders), process_count, _FEEDERS_PER_TASK)
     checks, feeder_digests, expected_limits = [], [], {}
@@ -103,13 +111,18 @@ def verify_result(
     if summary.get("initial_state_digest", state_digest) != state_digest:
         detail = f"{INITIAL_STATE_FILE} is not the file that the case started from"
         violations.append(Violation(None, "summary", "initial_state_digest", None, detail=detail))
+    if report.passed and shedding:
+        shed_mva = {name: complex(own.shed_mw, own.shed_mvar) for name, own in list_shedding_feeders(checks).items()}
+        violations += verify_feeder_shedding(header, shedding, shed_mva, network.base_mva) + verify_causes(shedding)
     if report.passed and not violations:  # Otherwise the recomputed limits are those of invalid tables.
         violations = verify_binding_limits(stated_limits, expected_limits)
-        held_flags = decode_optional_columns(files, "devices.parquet", {"held": float}).get("held", ())
-        violations += verify_summary(summary, report, int(np.count_nonzero(held_flags)))
-        for name, schema in _PRICE_SCHEMAS.items():
-            violations += verify_prices(None, name, decode_optional_columns(files, name, schema))
-        excesses = {check.feeder: check.excesses for check in checks if check.excesses}
+        held_flags = decode_optional_columns(files, DEVICES.file_name, {"held": float}).get("held", ())
+        excesses = collect_excesses(transmission_check, checks)
+        fields = summarize_degradation(report, excesses, shedding)
+        violations += verify_summary(summary, report, fields | {"held_device_count": int(np.count_nonzero(held_flags))})
+        for table in [table for table in _PRICED_TABLES if table.file_name in files]:
+            prices = decode_optional_columns(files, table.file_name, table.price_schema)
+            violations += verify_prices(None, table.file_name, prices)
         violations += verify_excesses(summary, stated_excesses, excesses)
     return replace(report, violations=(*report.violations, *violations))
 

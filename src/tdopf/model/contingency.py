@@ -6,6 +6,7 @@ from enum import StrEnum
 import numpy as np
 
 from tdopf.model.grid import GridHeader
+from tdopf.model.shortage import subtract_shed_load
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 
@@ -57,12 +58,13 @@ class OutageResult:
 def create_operating_point(
     header: GridHeader, network: TransmissionNetwork, solution: TransmissionSolution
 ) -> OperatingPoint:
+    network = subtract_shed_load(network, solution.shed_mva)
     buses = network.buses
     feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
     load_mw = buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(buses.number))
     load_mvar = buses.load_mvar + np.bincount(feeder_bus, solution.boundary_q_mvar, len(buses.number))
     buses = replace(buses, load_mw=load_mw, load_mvar=load_mvar)
-    return OperatingPoint(replace(network, buses=buses, secondary_costs=None), solution)
+    return OperatingPoint(replace(network, buses=buses, secondary_costs=None), replace(solution, shed_mva=None))
 
 
 def list_outages(network: TransmissionNetwork) -> list[Outage]:

@@ -1,6 +1,6 @@
 """A combined grid: the transmission network, its feeders and the operator's settings."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import Circuit
@@ -39,6 +39,12 @@ class FeederConditions:
     # The secondary costs, which only a case's conditions have.
     der_secondary_costs: ControlCosts | None = None
     device_operation_cost: float = 0.0  # $/h per tap or capacitor step.
+
+    def shed_load(self, fraction: float) -> "FeederConditions":
+        """Return the conditions with the loads that are served at ``FeederSolution.shed_fraction``."""
+        if not fraction:
+            return self
+        return replace(self, load_kw=(1 - fraction) * self.load_kw, load_kvar=(1 - fraction) * self.load_kvar)
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,47 +2,49 @@
 
 import numpy as np
 
-from tdopf.model.arrays import encode_names
+from tdopf.model.arrays import ComplexArray, encode_names
 from tdopf.model.circuit import Circuit
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import GridHeader
+from tdopf.model.result_tables import (
+    BOUNDARIES,
+    BUSES,
+    DC_LINES,
+    DERS,
+    DEVICES,
+    GENERATORS,
+    LIMITS,
+    NODES,
+    SHEDDING,
+    VIOLATIONS,
+    ResultTable,
+    Schema,
+)
+from tdopf.model.shortage import compute_sheddable_load
 from tdopf.model.solution import FeederSolution, TransmissionSolution
-from tdopf.model.transmission import find_bus_indices
+from tdopf.model.transmission import Buses, find_bus_indices
 
 Columns = dict[str, np.ndarray]  # Text is a NameArray.
 Tables = dict[str, Columns]
-Schema = dict[str, type]
 
-TRANSMISSION_SCHEMAS: dict[str, Schema] = {
-    "buses": {"bus": int, "vm_pu": float, "va_deg": float, "price_per_mwh": float},
-    "generators": {"gen": int, "bus": int, "p_mw": float, "q_mvar": float, "vm_pu": float},
-    "boundaries": {"feeder": bytes, "bus": int, "vm_pu": float, "p_mw": float, "q_mvar": float},
-}
+LIMITS_SCHEMA, EXCESS_SCHEMA = LIMITS.required_schema, VIOLATIONS.schema
 _DC_LINE_POWER_COLUMNS = ("p_from_mw", "p_to_mw", "q_from_mvar", "q_to_mvar")
-_DC_LINE_SCHEMA: Schema = {
-    "dcline": int,
-    "from_bus": int,
-    "to_bus": int,
-    **dict.fromkeys(_DC_LINE_POWER_COLUMNS, float),
-}
-# The columns of one feeder's rows. The stored tables have a feeder column before these.
-FEEDER_SCHEMAS: dict[str, Schema] = {
-    "ders": {"element": bytes, "p_kw": float, "q_kvar": float},
-    "devices": {"element": bytes, "setting": float},
-    "nodes": {"node": bytes, "vm_pu": float, "va_deg": float},
-}
-LIMITS_SCHEMA: Schema = {"element": bytes, "limit": bytes, "value": float, "bound": float, "unit": bytes}
-# The rows of one feeder in a degraded result's violations.parquet.
-EXCESS_SCHEMA: Schema = LIMITS_SCHEMA | {"emergency_bound": float, "exceeds_emergency": bool}
-# The last columns of buses.parquet, ders.parquet and limits.parquet. Earlier results lack them, and the digest and the
-# release check do not cover them.
-BUS_PRICE_SCHEMA: Schema = {"price_per_mvarh": float}
-DER_PRICE_SCHEMA: Schema = {"price_per_mwh": float, "price_per_mvarh": float}
-LIMIT_PRICE_SCHEMA: Schema = {"shadow_price": float, "feeder_shadow_price": float}
 
 
-def get_transmission_schemas(has_dc_lines: bool) -> dict[str, Schema]:
-    return TRANSMISSION_SCHEMAS | {"dc_lines": _DC_LINE_SCHEMA} if has_dc_lines else TRANSMISSION_SCHEMAS
+def list_transmission_keys(header: GridHeader) -> dict[ResultTable, np.ndarray]:
+    """Return the first column of each table that has one row for each element of the transmission network."""
+    network = header.transmission
+    keys = {
+        BUSES: network.buses.number,
+        GENERATORS: np.arange(1, len(network.generators.bus_index) + 1),
+        BOUNDARIES: encode_names(header.feeder_names),
+    }
+    return keys if network.dc_lines is None else keys | {DC_LINES: np.arange(1, len(network.dc_lines.from_index) + 1)}
+
+
+def list_feeder_keys(circuit: Circuit) -> dict[ResultTable, np.ndarray]:
+    """Return the first column of the feeder's own rows in each of ``FEEDER_TABLES``."""
+    return {DERS: circuit.ders.name, DEVICES: get_device_names(circuit), NODES: circuit.nodes.name}
 
 
 def build_feeder_tables(circuit: Circuit, solution: FeederSolution) -> Tables:
@@ -54,15 +56,17 @@ def build_feeder_tables(circuit: Circuit, solution: FeederSolution) -> Tables:
     }
 
 
-def build_feeder_solution(tables: Tables) -> FeederSolution:
+def build_feeder_solution(tables: Tables, shed_fraction: float = 0.0) -> FeederSolution:
     """Invert ``build_feeder_tables``; the rows must be in the circuit's order."""
     nodes, ders = tables["nodes"], tables["ders"]
     voltage, angle = np.empty(len(nodes["va_deg"]), np.complex128), nodes["va_deg"] * (np.pi / 180)
     voltage.real, voltage.imag = nodes["vm_pu"] * np.cos(angle), nodes["vm_pu"] * np.sin(angle)
-    return FeederSolution(voltage, ders["p_kw"], ders["q_kvar"], tables["devices"]["setting"])
+    setting = tables["devices"]["setting"]
+    return FeederSolution(voltage, ders["p_kw"], ders["q_kvar"], setting, shed_fraction=shed_fraction)
 
 
 def build_transmission_tables(header: GridHeader, solution: TransmissionSolution) -> Tables:
+    """Return the tables of ``list_transmission_keys``."""
     buses, generator_bus = header.transmission.buses, header.transmission.generators.bus_index
     feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
     tables: Tables = {
@@ -97,8 +101,49 @@ def build_transmission_tables(header: GridHeader, solution: TransmissionSolution
     return tables
 
 
+def build_bus_shedding(buses: Buses, shed_mva: ComplexArray | None) -> Columns:
+    """Return the rows of shedding.parquet for the buses' own loads, without their causes."""
+    shed_mva = np.zeros(0, complex) if shed_mva is None else shed_mva
+    rows = np.flatnonzero(shed_mva)
+    with np.errstate(divide="ignore", invalid="ignore"):
+        fraction = shed_mva.real[rows] / compute_sheddable_load(buses).real[rows]
+    return {
+        "bus": buses.number[rows],
+        "p_mw": shed_mva.real[rows],
+        "q_mvar": shed_mva.imag[rows],
+        "feeder": np.zeros(len(rows), "S1"),
+        "fraction": fraction.clip(max=1.0),
+    }
+
+
+def create_empty_columns(schema: Schema) -> Columns:
+    return {name: np.empty(0, column_type) for name, column_type in schema.items()}
+
+
+def select_rows(columns: Columns, rows: np.ndarray) -> Columns:
+    return {name: values[rows] for name, values in columns.items()}
+
+
+def get_shed_fractions(shedding: Columns | None) -> dict[str, float]:
+    """Return ``shed_fraction`` of each feeder that has a row in shedding.parquet."""
+    rows = zip(shedding["feeder"].tolist(), shedding["fraction"].tolist(), strict=True) if shedding else ()
+    return {name.decode(errors="replace"): fraction for name, fraction in rows if name}
+
+
+def _build_shed_load(bus_numbers: np.ndarray, shedding: Columns | None) -> ComplexArray | None:
+    if shedding is None or not (is_own := shedding["feeder"] == b"").any():
+        return None
+    rows, shed_mva = select_rows(shedding, is_own), np.zeros(len(bus_numbers), complex)
+    order = np.argsort(bus_numbers)
+    shed_mva[order[np.searchsorted(bus_numbers, rows["bus"], sorter=order)]] = rows["p_mw"] + 1j * rows["q_mvar"]
+    return shed_mva
+
+
 def build_transmission_solution(tables: Tables) -> TransmissionSolution:
-    """Invert ``build_transmission_tables``; the rows must be in the grid's order."""
+    """Invert ``build_transmission_tables`` and ``build_bus_shedding``.
+
+    The former's rows must be in the grid's order, and the latter's buses must exist.
+    """
     buses, generators, boundaries = tables["buses"], tables["generators"], tables["boundaries"]
     lines = tables.get("dc_lines")
     return TransmissionSolution(
@@ -110,4 +155,5 @@ def build_transmission_solution(tables: Tables) -> TransmissionSolution:
         boundary_p_mw=boundaries["p_mw"],
         boundary_q_mvar=boundaries["q_mvar"],
         dc_line_power=np.column_stack([lines[name] for name in _DC_LINE_POWER_COLUMNS]) if lines else None,
+        shed_mva=_build_shed_load(buses["bus"], tables.get(SHEDDING.name)),
     )

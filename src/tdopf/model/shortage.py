@@ -1,16 +1,25 @@
 """The opt-in policy under which load is shed and branches are overloaded; see docs/shortages.md."""
 
 from dataclasses import dataclass, replace
+from enum import StrEnum
 
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.branch_ratings import compute_end_limits, get_current_limits, select_rating
 from tdopf.model.transmission import Branches, Buses, TransmissionNetwork, compute_consumer_load
 
 DEFAULT_LOST_LOAD_PRICE_PER_MWH, DEFAULT_RESERVE_PRICE_PER_MWH = 10_000.0, 850.0
-# The solver's price of a load's next MW rises linearly, by this fraction once all of it is shed. That makes the shed
-# amounts unique. The term is in neither ``objective`` nor ``penalty_cost``.
-LOST_LOAD_PRICE_SLOPE = 0.005
+
+
+class SheddingCause(StrEnum):
+    CAPACITY = "capacity"  # The generators of the island are at their maximum.
+    RAMP_LIMITS = "ramp_limits"
+    OFFERS = "offers"  # The remaining generation costs more than the lost load.
+    CONGESTION = "congestion"  # Limits of branches or DC lines separate the load from spare generation.
+    VOLTAGE = "voltage"  # Voltage limits or a lack of reactive power do.
+    FEEDER_LIMITS = "feeder_limits"  # The feeder's own limits; its bus could supply the load.
+    UNKNOWN = "unknown"  # The result has no prices.
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,15 +41,28 @@ def compute_sheddable_feeder_mw(load_kw: FloatArray) -> float:
     return float(np.maximum(load_kw, 0).sum()) / 1e3
 
 
-def get_overload_limits(branches: Branches, policy: ShortagePolicy | None) -> FloatArray:
-    """Return the hard limit in MVA of each branch of the intact network. A flow above ``rating_mva`` is priced."""
-    return branches.rating_mva
+def select_overload_ratings(branches: Branches, policy: ShortagePolicy | None) -> Branches:
+    """Return ``branches`` with the hard limits of the intact network. A flow above their own rating is priced."""
+    if policy is None or policy.branch_overload_price_per_mvah is None:
+        return branches
+    emergency = select_rating(branches, "C")
+    is_higher = compute_end_limits(emergency).min(axis=1) > compute_end_limits(branches).min(axis=1)
+    currents = np.where(is_higher[:, None], get_current_limits(emergency), get_current_limits(branches))
+    return replace(
+        branches,
+        rating_mva=np.where(is_higher, emergency.rating_mva, branches.rating_mva),
+        max_mva_per_pu=currents if np.isfinite(currents).any() else None,
+    )
 
 
 def subtract_shed_load(network: TransmissionNetwork, shed_mva: ComplexArray | None) -> TransmissionNetwork:
     """Return ``network`` with the bus loads that are served."""
     if shed_mva is None:
         return network
-    buses = network.buses
-    served = replace(buses, load_mw=buses.load_mw - shed_mva.real, load_mvar=buses.load_mvar - shed_mva.imag)
-    return replace(network, buses=served)
+    buses, branches = network.buses, network.branches
+    if branches.bus_load_mva is not None:
+        fraction = np.divide(shed_mva.real, buses.load_mw, out=np.zeros(len(shed_mva)), where=shed_mva != 0)
+        ends = np.column_stack([branches.from_index, branches.to_index])
+        branches = replace(branches, bus_load_mva=branches.bus_load_mva * (1 - fraction[ends]))
+    buses = replace(buses, load_mw=buses.load_mw - shed_mva.real, load_mvar=buses.load_mvar - shed_mva.imag)
+    return replace(network, buses=buses, branches=branches)

@@ -8,22 +8,16 @@ import pyarrow as pa
 
 from tdopf.formats.result.decoding import decode_named_table, decode_summary
 from tdopf.formats.result.files import LIMITS_FILE, SUMMARY_FILE
-from tdopf.formats.tables.arrow_arrays import convert_to_arrow, convert_to_numpy
+from tdopf.formats.tables.arrow_arrays import ARROW_TYPES, convert_to_arrow, convert_to_numpy
+from tdopf.model.result_tables import LIMITS, RESULT_TABLES, ResultColumn, ResultTable
 from tdopf.results.renumbering import match_row_numbers, renumber_rows
 
-# By table: its key columns, and the smallest change of each compared column that counts. Smaller ones are within the
-# solver's tolerances.
-_TABLES: dict[str, tuple[list[str], dict[str, float]]] = {
-    "generators": (["gen"], {"p_mw": 0.01, "q_mvar": 0.01}),
-    "dc_lines": (["dcline"], {"p_from_mw": 0.01}),
-    "buses": (["bus"], {"vm_pu": 1e-5, "price_per_mwh": 0.01, "price_per_mvarh": 0.01}),
-    "branches": (["branch"], {"p_from_mw": 0.01, "loading": 1e-4, "loss_mw": 1e-3}),
-    "boundaries": (["feeder"], {"p_mw": 1e-3, "q_mvar": 1e-3}),
-    "ders": (["feeder", "element"], {"p_kw": 0.1, "q_kvar": 0.1, "price_per_mwh": 0.01}),
-    "devices": (["feeder", "element"], {"setting": 1e-6}),
-}
-_LIMIT_KEYS = ["feeder", "element", "limit"]
-COMPARED_FILES = (SUMMARY_FILE, LIMITS_FILE, *(f"{name}.parquet" for name in _TABLES))
+_COMPARED_TABLES = sorted(
+    (table for table in RESULT_TABLES if any(column.min_change for column in table.columns)),
+    key=lambda table: table.comparison_rank,
+)
+_LIMIT_KEYS = list(LIMITS.key)
+COMPARED_FILES = (SUMMARY_FILE, LIMITS_FILE, *(table.file_name for table in _COMPARED_TABLES))
 
 
 def compare_results(base: Mapping[str, bytes], other: Mapping[str, bytes], row_limit: int) -> dict[str, Any]:
@@ -32,35 +26,56 @@ def compare_results(base: Mapping[str, bytes], other: Mapping[str, bytes], row_l
     is_same_model = summaries[0].get("model_digest") == summaries[1].get("model_digest")
     row_numbers = {} if is_same_model and summaries[0].get("model_digest") else match_row_numbers(base, other)
     columns, unmatched_counts = [], {}
-    for name, (keys, thresholds) in _TABLES.items():
-        if (file_name := f"{name}.parquet") in base and file_name in other:
-            before, after = (decode_named_table(files, file_name, keys) for files in (base, other))
-            before, row_count = renumber_rows(before, row_numbers), len(before) + len(after)
+    for table in _COMPARED_TABLES:
+        keys = list(table.key)
+        before, after = (
+            decode_named_table(files, table.file_name, keys) if table.file_name in files else None
+            for files in (base, other)
+        )
+        before = None if before is None else renumber_rows(before, table.key, row_numbers)
+        if table.is_sparse and (present := [each for each in (before, after) if each is not None]):
+            before, after = (_add_missing_rows(table, each, present) for each in (before, after))
+        unmatched_count = sum(len(each) for each in (before, after) if each is not None)
+        if before is not None and after is not None:
             if not before.select(keys).equals(after.select(keys)):
                 before_rows, after_rows = _match_rows(before, after, keys)
                 before, after = _take_rows(before, before_rows), _take_rows(after, after_rows)
-            if unmatched_count := row_count - 2 * len(after):
-                unmatched_counts[name] = unmatched_count
+            unmatched_count -= 2 * len(after)
             columns += [
-                {"table": name, **_compare_column(before, after, keys, column, threshold, row_limit)}
-                for column, threshold in thresholds.items()
-                if column in before.column_names and column in after.column_names
+                {"table": table.name, **_compare_column(table, column, before, after, row_limit)}
+                for column in table.columns
+                if column.min_change and column.name in before.column_names and column.name in after.column_names
             ]
-        elif name == "dc_lines" and (file_name in base or file_name in other):  # Only a model with a DC line has it.
-            unmatched_counts[name] = len(decode_named_table(base if file_name in base else other, file_name, keys))
+        elif not table.condition:  # The caller left it out, and not the model.
+            continue
+        if unmatched_count:
+            unmatched_counts[table.name] = unmatched_count
     before, after = (decode_named_table(files, LIMITS_FILE, _LIMIT_KEYS) for files in (base, other))
-    before_rows, after_rows = _match_rows(renumber_rows(before, row_numbers), after, _LIMIT_KEYS)
+    before_rows, after_rows = _match_rows(renumber_rows(before, LIMITS.key, row_numbers), after, _LIMIT_KEYS)
     return {
         "base_objective": summaries[0]["objective"],
         "objective": summaries[1]["objective"],
         "objective_change": summaries[1]["objective"] - summaries[0]["objective"],
-        "secondary_cost_change": summaries[1].get("secondary_cost", 0.0) - summaries[0].get("secondary_cost", 0.0),
+        **{
+            f"{name}_change": summaries[1].get(name, 0.0) - summaries[0].get(name, 0.0)
+            for name in ("secondary_cost", "penalty_cost", "unserved_mw")
+        },
         "is_same_model": is_same_model,
         "columns": columns,
         "unmatched_row_counts": unmatched_counts,
         "added_limits": _list_unmatched_limits(after, after_rows, row_limit),
         "removed_limits": _list_unmatched_limits(before, before_rows, row_limit),
     }
+
+
+def _add_missing_rows(table: ResultTable, own: pa.Table | None, present: list[pa.Table]) -> pa.Table:
+    """Return the keys and compared columns of ``own``, with a row of zeros for each other key in ``present``."""
+    columns = [column for column in table.columns if column.name in table.key or column.min_change]
+    zeros = {column.name: 0.0 for column in columns}
+    keys = [row for each in present for row in each.select(table.key).to_pylist()]
+    rows = {tuple(key.values()): zeros | key for key in keys}
+    rows |= {tuple(row[name] for name in table.key): row for row in ([] if own is None else own.to_pylist())}
+    return pa.Table.from_pylist([*rows.values()], pa.schema({each.name: ARROW_TYPES[each.type] for each in columns}))
 
 
 def _take_rows(table: pa.Table, rows: np.ndarray) -> pa.Table:
@@ -80,30 +95,28 @@ def _match_rows(before: pa.Table, after: pa.Table, keys: list[str]) -> tuple[np.
 
 
 def _compare_column(
-    before: pa.Table, after: pa.Table, keys: list[str], column: str, threshold: float, row_limit: int
+    table: ResultTable, column: ResultColumn, before: pa.Table, after: pa.Table, row_limit: int
 ) -> dict[str, Any]:
-    old, new = (convert_to_numpy(table[column], float) for table in (before, after))
+    old, new = (convert_to_numpy(each[column.name], float) for each in (before, after))
     change = new - old
-    changed = np.flatnonzero(abs(change) >= threshold)
+    changed = np.flatnonzero(abs(change) >= (column.min_change or 0.0))
     rows = changed[np.argsort(-abs(change[changed]), kind="stable")[:row_limit]]
-    values = zip(old[rows].tolist(), new[rows].tolist(), strict=True)
+    keys = _take_rows(after.select(table.key), rows).to_pylist()
     return {
-        "column": column,
+        "column": column.name,
         "row_count": len(change),
         "changed_count": len(changed),
         "total_change": float(np.nansum(change)),
         "largest": [
-            {**_name_row(key), "base_value": base_value, "value": value, "change": value - base_value}
-            for key, (base_value, value) in zip(_take_rows(after.select(keys), rows).to_pylist(), values, strict=True)
+            {**_name_row(table, key), "base_value": base_value, "value": value, "change": value - base_value}
+            for key, base_value, value in zip(keys, old[rows].tolist(), new[rows].tolist(), strict=True)
         ],
     }
 
 
-def _name_row(key: dict[str, Any]) -> dict[str, Any]:
-    if "feeder" in key:
-        return {"element": "boundary"} | key
-    ((kind, number),) = key.items()
-    return {"feeder": None, "element": f"{kind}.{number}"}
+def _name_row(table: ResultTable, key: dict[str, Any]) -> dict[str, Any]:
+    numbers = [str(value) for name, value in key.items() if name != "feeder"]
+    return {"feeder": key.get("feeder"), "element": key.get("element", ".".join([table.element_kind, *numbers]))}
 
 
 def _list_unmatched_limits(limits: pa.Table, matched_rows: np.ndarray, row_limit: int) -> dict[str, Any]:

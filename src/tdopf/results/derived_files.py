@@ -6,12 +6,14 @@ import numpy as np
 
 from tdopf.formats.result.decoding import convert_columns, decode_transmission_solution
 from tdopf.formats.result.encoding import encode_columns
-from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE, decode_table
+from tdopf.formats.result.files import decode_table
 from tdopf.formats.result.identities import encode_branch_identities
 from tdopf.model.branch_ratings import compute_end_limits, select_most_loaded_ends
 from tdopf.model.generator_identity import list_branch_identities
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import BUS_PRICE_SCHEMA, LIMIT_PRICE_SCHEMA, LIMITS_SCHEMA, Columns, Schema
+from tdopf.model.result import Columns, select_rows
+from tdopf.model.result_tables import BRANCHES, BUSES, LIMITS, PRICES, ResultTable
+from tdopf.model.shortage import subtract_shed_load
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, compute_consumer_load, find_bus_indices
 from tdopf.results.price_components import split_prices
@@ -25,26 +27,21 @@ def derive_file(file_name: str, header: GridHeader, network: TransmissionNetwork
     ``files`` needs limits.parquet and the transmission tables.
     """
     solution = decode_transmission_solution(header, files)
-    limits = _decode_columns(files[LIMITS_FILE], {"feeder": bytes} | LIMITS_SCHEMA | LIMIT_PRICE_SCHEMA)
-    limits = {name: values[limits["feeder"] == b""] for name, values in limits.items()}
-    metadata = None
-    if file_name == BRANCHES_FILE:
+    limits = _decode_columns(files, LIMITS)
+    limits = select_rows(limits, limits["feeder"] == b"")
+    if file_name == BRANCHES.file_name:
         columns = _build_branch_columns(network, solution, limits)
-        metadata = encode_branch_identities(list_branch_identities(header, columns["branch"] - 1))
-    else:
-        feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
-        load_mw = compute_consumer_load(network.buses).real
-        load_mw = load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(network.buses.number))
-        columns = {"bus": network.buses.number, "price_per_mwh": solution.price_per_mwh}
-        columns |= split_prices(network, solution, load_mw, limits)
-        columns |= _decode_columns(files["buses.parquet"], BUS_PRICE_SCHEMA)
-    schema: Schema = {name: int if column.dtype.kind == "i" else float for name, column in columns.items()}
-    return encode_columns(columns, schema, metadata)
+        identities = list_branch_identities(header, columns["branch"] - 1)
+        return encode_columns(BRANCHES, columns, encode_branch_identities(identities))
+    feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
+    load_mw = compute_consumer_load(subtract_shed_load(network, solution.shed_mva).buses).real
+    load_mw = load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(network.buses.number))
+    return encode_columns(PRICES, _decode_columns(files, BUSES) | split_prices(network, solution, load_mw, limits))
 
 
-def _decode_columns(data: bytes, schema: Schema) -> Columns:
+def _decode_columns(files: Mapping[str, bytes], declaration: ResultTable) -> Columns:
     """Give NaN for a column that the result predates."""
-    table = decode_table(data)
+    table, schema = decode_table(files[declaration.file_name]), {each.name: each.type for each in declaration.columns}
     stored = convert_columns(table, {name: schema[name] for name in schema if name in table.column_names})
     return dict.fromkeys(schema, np.full(table.num_rows, np.nan)) | stored
 

@@ -1,11 +1,14 @@
 """The split of bus prices into energy, loss and congestion components. See docs/prices.md."""
 
+from dataclasses import replace
+
 import numpy as np
 from scipy import sparse
-from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import splu
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.branch_ratings import compute_end_limits
+from tdopf.model.islands import label_islands
 from tdopf.model.result import Columns
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
@@ -17,19 +20,12 @@ def split_prices(
     network: TransmissionNetwork, solution: TransmissionSolution, load_mw: FloatArray, limits: Columns
 ) -> Columns:
     """Split each price against the mean of its AC island, weighted by ``load_mw``. ``limits`` are those that bind."""
-    buses, branches, price = network.buses, network.branches, solution.price_per_mwh
-    ends = (branches.from_index[branches.in_service], branches.to_index[branches.in_service])
-    island = connected_components(sparse.csr_array((np.ones(len(ends[0])), ends), (len(price),) * 2), directed=False)[1]
+    buses, price, island = network.buses, solution.price_per_mwh, label_ac_islands(network)
 
     def sum_by_island(values: FloatArray) -> FloatArray:
-        return np.bincount(island, values)[island]
+        return np.bincount(island, values).astype(float)[island]
 
-    is_regulated = _find_regulated_buses(network, limits)
-    # An island without a regulated bus holds the voltage of its lowest-numbered generator bus.
-    has_generator = np.isin(np.arange(len(price)), network.generators.bus_index[network.generators.in_service])
-    preference = np.lexsort((buses.number, ~has_generator, ~is_regulated))
-    is_regulated[preference[np.unique(island[preference], return_index=True)[1]]] = True
-    delivery = _compute_delivery_factors(network, solution, is_regulated)
+    delivery = _compute_delivery_factors(network, solution, _find_regulated_buses(network, limits))
     has_price = ~np.isnan(price)
     weight = np.maximum(load_mw, 0.0) * has_price
     weight = np.where(sum_by_island(weight) > 0, weight, has_price)
@@ -46,8 +42,37 @@ def split_prices(
     return {name: np.where(buses.in_service, values, 0.0) for name, values in columns.items()}
 
 
+def label_ac_islands(network: TransmissionNetwork) -> IntegerArray:
+    return label_islands(replace(network, dc_lines=None))
+
+
+def compute_branch_prices(network: TransmissionNetwork, solution: TransmissionSolution, limits: Columns) -> FloatArray:
+    """Return [($/MWh, $/Mvarh), bus]: the part of each price above the reference bus's that branch limits cause."""
+    assert solution.prices is not None
+    flows, count = _TerminalFlows(network, solution), len(network.buses.number)
+    power = flows.own + flows.mutual
+    rating_price = np.nan_to_num(solution.prices.rating_price)
+    ends_mva = network.base_mva * abs(power).reshape(-1, 2)
+    end = (ends_mva - compute_end_limits(network.branches, solution.voltage_pu)).argmax(axis=1)
+    # The derivative of the priced magnitudes is the real part of ``weight`` times that of the complex powers.
+    weight = (rating_price[:, None] * np.eye(2)[end]).ravel() * np.exp(-1j * np.angle(power))
+    angle_price = np.degrees(np.nan_to_num(solution.prices.angle_price)) / network.base_mva
+    by_angle = (1j * weight * flows.mutual).real + np.outer(angle_price, [1, 0]).ravel()
+    by_far_voltage = (weight * flows.mutual).real
+    gradient = np.append(
+        np.bincount(flows.near, by_angle, count) - np.bincount(flows.far, by_angle, count),
+        np.bincount(flows.near, 2 * (weight * flows.own).real + by_far_voltage, count)
+        + np.bincount(flows.far, by_far_voltage, count),
+    )
+    is_regulated = _find_regulated_buses(network, limits)
+    return _solve_adjoint(network, flows.build_jacobian(), is_regulated, gradient).reshape(2, count)
+
+
 def _find_regulated_buses(network: TransmissionNetwork, limits: Columns) -> BoolArray:
-    """Return whether each bus has a generator or a converter whose reactive power is free to move."""
+    """Return whether each bus has a generator or a converter whose reactive power is free to move.
+
+    An island without such a bus holds the voltage of its lowest-numbered generator bus.
+    """
     generators, lines, (kind, number) = network.generators, network.dc_lines, split_element_names(limits["element"])
 
     def find_free_rows(in_service: BoolArray, element_kind: bytes, *quantities: bytes) -> BoolArray:
@@ -62,28 +87,49 @@ def _find_regulated_buses(network: TransmissionNetwork, limits: Columns) -> Bool
         for end, bus_index in ((b"from", lines.from_index), (b"to", lines.to_index)):
             is_free = find_free_rows(lines.in_service, b"dcline", b"q_" + end, b"apparent_power_" + end)
             is_regulated[bus_index[is_free]] = True
+    has_generator = np.isin(np.arange(len(is_regulated)), generators.bus_index[generators.in_service])
+    preference = np.lexsort((network.buses.number, ~has_generator, ~is_regulated))
+    is_regulated[preference[np.unique(label_ac_islands(network)[preference], return_index=True)[1]]] = True
     return is_regulated
+
+
+class _TerminalFlows:
+    """The power in pu into each branch's from end and to end, as the terms of the near voltage alone and of both."""
+
+    def __init__(self, network: TransmissionNetwork, solution: TransmissionSolution) -> None:
+        model, voltage = build_formulation(network), solution.voltage_pu * np.exp(1j * np.radians(solution.angle_deg))
+        self.near, self.far = model.terminal_bus, model.terminal_bus.reshape(-1, 2)[:, ::-1].ravel()
+        self.own = model.self_admittance * solution.voltage_pu[self.near] ** 2
+        self.mutual = model.mutual_admittance * voltage[self.near] * voltage[self.far].conj()
+        self._shunt = model.shunt * solution.voltage_pu**2
+
+    def build_jacobian(self) -> sparse.csr_array:
+        """Return the derivatives of the buses' P and Q by their angles and by the logarithms of their voltages."""
+        own = sparse.diags_array(self._shunt)
+        own += sparse.csr_array((self.own, (self.near, self.near)), own.shape)
+        mutual = sparse.csr_array((self.mutual, (self.near, self.far)), own.shape)
+        mutual_sum = sparse.diags_array(mutual.sum(axis=1))
+        by_angle, by_voltage = 1j * (mutual_sum - mutual), 2 * own + mutual_sum + mutual
+        return sparse.block_array([[by_angle.real, by_voltage.real], [by_angle.imag, by_voltage.imag]], format="csr")
 
 
 def _compute_delivery_factors(
     network: TransmissionNetwork, solution: TransmissionSolution, is_regulated: BoolArray
 ) -> FloatArray:
-    """Return the MW that the reference bus supplies per MW of load at each bus, by the adjoint of the power flow."""
-    model, buses = build_formulation(network), network.buses
-    near, far = model.terminal_bus, model.terminal_bus.reshape(-1, 2)[:, ::-1].ravel()
-    voltage = solution.voltage_pu * np.exp(1j * np.radians(solution.angle_deg))
-    own = sparse.diags_array(model.shunt * solution.voltage_pu**2)
-    own += sparse.csr_array((model.self_admittance * solution.voltage_pu[near] ** 2, (near, near)), own.shape)
-    mutual = sparse.csr_array((model.mutual_admittance * voltage[near] * voltage[far].conj(), (near, far)), own.shape)
-    mutual_sum = sparse.diags_array(mutual.sum(axis=1))
-    by_angle, by_log_voltage = 1j * (mutual_sum - mutual), 2 * own + mutual_sum + mutual
-    jacobian = sparse.block_array(
-        [[by_angle.real, by_log_voltage.real], [by_angle.imag, by_log_voltage.imag]], format="csr"
-    )
-    factors = np.append(buses.is_reference.astype(np.float64), np.zeros(len(voltage)))
+    """Return the MW that the reference bus supplies per MW of load at each bus."""
+    jacobian, is_reference = _TerminalFlows(network, solution).build_jacobian(), network.buses.is_reference
+    gradient = np.append(is_reference, np.zeros(len(is_reference))) @ jacobian
+    return is_reference + _solve_adjoint(network, jacobian, is_regulated, gradient)[: len(is_reference)]
+
+
+def _solve_adjoint(
+    network: TransmissionNetwork, jacobian: sparse.csr_array, is_regulated: BoolArray, gradient: FloatArray
+) -> FloatArray:
+    """Return the derivatives of a function by each bus's P and Q load, given its ``gradient`` by the voltages."""
+    buses, derivatives = network.buses, np.zeros(len(gradient))
     free = np.flatnonzero(np.tile(buses.in_service, 2) & ~np.append(buses.is_reference, is_regulated))
     try:
-        factors[free] = splu(jacobian[free][:, free].T.tocsc()).solve(-(factors @ jacobian)[free])
-    except RuntimeError:  # The Jacobian is singular, so losses have no derivative.
-        factors[free] = np.nan
-    return factors[: len(voltage)]
+        derivatives[free] = splu(jacobian[free][:, free].T.tocsc()).solve(-gradient[free])
+    except RuntimeError:  # The Jacobian is singular, so there is no derivative.
+        derivatives[free] = np.nan
+    return derivatives

@@ -2,18 +2,20 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import pyarrow as pa
 
 from tdopf.formats.result.decoding import decode_named_table
-from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE
+from tdopf.formats.result.files import LIMITS_FILE
 from tdopf.formats.result.identities import decode_branch_identities, decode_first_assigned_bus, decode_identities
 from tdopf.model.generator_identity import NO_MATCH, BranchIdentity, GeneratorIdentity, match_generators
+from tdopf.model.result_tables import BUSES, GENERATORS, RESULT_TABLES
 
 RowNumbers = dict[str, dict[int, int]]  # By key column, then by the row number in the base result.
 Terminals = dict[tuple[str, str], int]  # The bus number by ("gen", "from" or "to", the element's name).
 
+_LINK_TABLES = [table for table in RESULT_TABLES if "from_bus" in table.schema]
 _PADDED_CIRCUIT = re.compile(r"(?<=\d)- +")
 
 
@@ -27,19 +29,19 @@ def match_row_numbers(base: Mapping[str, bytes], other: Mapping[str, bytes]) -> 
 
     generators = [
         dict(zip(table["gen"].to_pylist(), decode_identities(table), strict=True))
-        for table in decode_tables("generators.parquet", "gen", "bus")
+        for table in decode_tables(GENERATORS.file_name, "gen", "bus")
     ]
     links = {
-        key: [_list_link_identities(table, key) for table in tables]
-        for key, file_name in (("branch", BRANCHES_FILE), ("dcline", "dc_lines.parquet"))
-        if (tables := decode_tables(file_name, key, "from_bus", "to_bus"))
+        link.key[0]: [_list_link_identities(table, link.key[0]) for table in tables]
+        for link in _LINK_TABLES
+        if (tables := decode_tables(link.file_name, *link.key, "from_bus", "to_bus"))
     }
     if not (has_all_branches := "branch" in links):
         old, new = (decode_branch_identities(decode_named_table(files, LIMITS_FILE, ())) for files in (base, other))
         if old is not None and new is not None:
             links["branch"] = [old, new]
     buses: dict[int, int] = {}
-    tables = decode_tables("buses.parquet", "bus")
+    tables = decode_tables(BUSES.file_name, "bus")
     if first_numbers := [number for number in map(decode_first_assigned_bus, tables) if number is not None]:
         branches = [
             listed + (decode_branch_identities(table) or [])
@@ -125,13 +127,13 @@ def _match_identities(before: dict[int, GeneratorIdentity], after: dict[int, Gen
     return matches
 
 
-def renumber_rows(table: pa.Table, numbers: RowNumbers) -> pa.Table:
-    """Return a table of the base result with the other's numbers in its key column, or in ``element`` for limits."""
-    if numbers and "limit" in table.column_names:
+def renumber_rows(table: pa.Table, keys: Sequence[str], numbers: RowNumbers) -> pa.Table:
+    """Return a table of the base result with the other's numbers in its ``keys``; see ``ResultTable.key``."""
+    if numbers and "element" in keys and table["feeder"].null_count:
         names = {f"{key}.{old}": f"{key}.{new}" for key, rows in numbers.items() for old, new in rows.items()}
         rows = zip(table["feeder"].to_pylist(), table["element"].to_pylist(), strict=True)
-        return _replace_column(table, "element", [name if feeder else names.get(name, name) for feeder, name in rows])
-    for key in numbers.keys() & set(table.column_names):
+        table = _replace_column(table, "element", [name if feeder else names.get(name, name) for feeder, name in rows])
+    for key in numbers.keys() & set(keys):
         table = _replace_column(table, key, [numbers[key].get(number, number) for number in table[key].to_pylist()])
     return table
 

@@ -7,7 +7,8 @@ from tdopf.model.capability import compute_capability_lines, compute_curve_slope
 from tdopf.model.circuit import Circuit
 from tdopf.model.prices import UNIQUE_PRICE_FRACTION, FeederPrices, LimitPrice, TransmissionPrices
 from tdopf.model.ratings import get_rated_element
-from tdopf.model.result import LIMIT_PRICE_SCHEMA, Columns
+from tdopf.model.result import Columns
+from tdopf.model.result_tables import LIMITS
 from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork, find_bus_indices
 from tdopf.model.unit_ranges import list_unit_ranges
 from tdopf.verification.findings import Elements
@@ -17,10 +18,10 @@ _UNIQUE_PRICE_PER_PU = 0.1  # A limit's price is also unique if it is determined
 
 
 def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: Columns) -> Columns:
-    """Return the columns of ``LIMIT_PRICE_SCHEMA`` for a feeder's binding ``limits``."""
+    """Return the columns of ``LIMITS.price_schema`` for a feeder's binding ``limits``."""
     rows = list(zip(limits["element"].tolist(), limits["limit"].tolist(), strict=True))
     if prices is None or not rows:
-        return dict.fromkeys(LIMIT_PRICE_SCHEMA, np.array([np.nan] * len(rows)))
+        return dict.fromkeys(LIMITS.price_schema, np.array([np.nan] * len(rows)))
     ports, by_row, totals = Elements(circuit.nodes.name, "node.", circuit.voltage_limits.port), {}, {}
     for limit in {row[1] for row in rows}:
         own = [each for each in prices.limits if each.limit == limit]
@@ -50,7 +51,7 @@ def _keep_unique_price(limits: list[LimitPrice]) -> float:
 def price_transmission_limits(
     network: TransmissionNetwork, prices: TransmissionPrices | None, limits: Columns
 ) -> Columns:
-    """Return the columns of ``LIMIT_PRICE_SCHEMA`` for the transmission network's binding ``limits``."""
+    """Return the columns of ``LIMITS.price_schema`` for the transmission network's binding ``limits``."""
     own, total = np.full((2, len(limits["limit"])), np.nan)
     if prices is not None and len(own):
         kind, number = split_element_names(limits["element"])

@@ -7,7 +7,7 @@ from async_lru import alru_cache
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.result.files import LIMITS_FILE
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import get_transmission_schemas
+from tdopf.model.result_tables import list_solution_files
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.results.derived_files import derive_file
 from tdopf.service.inputs import InputCache
@@ -26,8 +26,7 @@ class DerivedFileCache:
     async def load_sources(self, case: CaseRecord) -> tuple[GridHeader, TransmissionNetwork, dict[str, bytes]]:
         """Return the header, the network with the forecast applied, and the result's transmission tables."""
         header = (await self._inputs.load_model(case.grid, case.model)).header
-        names = [f"{name}.parquet" for name in get_transmission_schemas(header.transmission.dc_lines is not None)]
-        files = {name: await self._results.read_small_file(case, name) for name in names}
+        files = {name: await self._results.read_small_file(case, name) for name in list_solution_files(header)}
         return header, (await self._inputs.load_forecast(case)).transmission, files
 
     async def _derive_file(self, case: CaseRecord, file_name: str) -> bytes:

@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.result import LIMITS_SCHEMA, Columns, Schema
+from tdopf.model.result import LIMITS_SCHEMA, Columns
+from tdopf.model.result_tables import Schema
 from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings, RowCollector, Violation
 
 

@@ -65,7 +65,7 @@ def summarize_excesses(excesses: Excesses) -> dict[str, Any]:
     """Return the fields of summary.json that describe ``excesses``."""
     count = sum(len(rows["value"]) for rows in excesses.values())
     emergency_count = sum(bool(np.count_nonzero(rows["exceeds_emergency"])) for rows in excesses.values())
-    return {"degraded": count > 0, "violation_count": count, "emergency_feeder_count": emergency_count}
+    return {"violation_count": count, "emergency_feeder_count": emergency_count}
 
 
 def verify_excesses(summary: Mapping[str, Any], stated: Excesses, expected: Excesses) -> list[Violation]:
@@ -76,5 +76,5 @@ def verify_excesses(summary: Mapping[str, Any], stated: Excesses, expected: Exce
         if summary.get(name, 0) != value
     ]
     for feeder in sorted(stated.keys() | expected.keys()):
-        violations += compare_rows(_EXCESS_TABLE, feeder, stated.get(feeder), expected.get(feeder))[:1]
+        violations += compare_rows(_EXCESS_TABLE, feeder or None, stated.get(feeder), expected.get(feeder))[:1]
     return violations

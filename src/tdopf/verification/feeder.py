@@ -6,9 +6,8 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND, Circuit
-from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.model.result import Columns, Tables, build_feeder_solution
+from tdopf.model.result import Columns, Tables, build_feeder_solution, list_feeder_keys
 from tdopf.verification.emergency_limits import ExcessRecorder
 from tdopf.verification.feeder_limits import check_currents, check_ders, check_voltage_limits
 from tdopf.verification.findings import (
@@ -17,6 +16,7 @@ from tdopf.verification.findings import (
     Elements,
     Findings,
     Violation,
+    name_rows,
 )
 from tdopf.verification.floating_neutrals import check_neutrals
 from tdopf.verification.loads import compute_port_voltages
@@ -38,6 +38,9 @@ class FeederTotals:
     device_operation_cost: float
     max_voltage_error_pu: float
     max_limit_violation_pu: float
+    shed_fraction: float = 0.0
+    shed_mw: float = 0.0  # The nominal power that its consuming loads shed.
+    shed_mvar: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,18 +60,17 @@ def verify_feeder(
     base_mva: float,
     pattern: SparsePattern | None = None,
     recorder: ExcessRecorder | None = None,
+    shed_fraction: float = 0.0,
 ) -> tuple[FeederCheck, Columns]:
     """Check the feeder's published ``tables``; return the outcome and the binding limits.
 
     ``pattern`` is ``analyze_jacobian(feeder.circuit)``, if the caller has kept it. With ``recorder``, the feeder may
-    exceed its normal limits.
+    exceed its normal limits. ``verify_grid`` checks that the grid permits a ``shed_fraction``.
     """
     circuit, findings = feeder.circuit, Findings(feeder.name)
-    expected = {
-        "ders": Elements(circuit.ders.name),
-        "devices": Elements(get_device_names(circuit)),
-        "nodes": Elements(circuit.nodes.name, "node."),
-    }
+    expected = name_rows(list_feeder_keys(circuit))
+    if not (largest := float(conditions.in_service)) >= shed_fraction >= 0:
+        findings.add_violation("loads", "shed_fraction", detail=f"value {shed_fraction:.9g}, limits 0 and {largest:g}")
     tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
     # The devices of a feeder that is out of service stay at their present settings, whole or not.
     if not findings.violations and conditions.in_service and len(conditions.device_setting):
@@ -79,7 +81,8 @@ def verify_feeder(
     elif not findings.violations:
         solution = build_feeder_solution(tables)
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
-        flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
+        served = conditions.shed_load(shed_fraction)
+        flow = solve_power_flow(circuit, served.load_kw, served.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
         check_neutrals(findings, circuit, flow.neutral_admittance_pu, flow.port_mva)
         if not findings.violations:  # An inexact power flow or an unstable neutral can also cause a negative pivot.
@@ -88,6 +91,7 @@ def verify_feeder(
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)
         der_mw = solution.der_p_kw / 1e3
+        is_consuming = conditions.load_kw > 0
         totals = FeederTotals(
             bus_voltage_pu=float(bus_voltage_pu),
             draw_mw=flow.draw_mva.real,
@@ -97,6 +101,9 @@ def verify_feeder(
             device_operation_cost=compute_operation_cost(circuit, conditions, solution.device_setting),
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),
             max_limit_violation_pu=findings.max_limit_violation_pu,
+            shed_fraction=float(shed_fraction),
+            shed_mw=shed_fraction and float(shed_fraction * conditions.load_kw @ is_consuming / 1e3),
+            shed_mvar=shed_fraction and float(shed_fraction * conditions.load_kvar @ is_consuming / 1e3),
         )
     excesses = recorder.get_excesses() if recorder else None
     return FeederCheck(feeder.name, tuple(findings.violations), totals, excesses), findings.get_binding_limits()

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,7 +10,8 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND
-from tdopf.model.result import LIMITS_SCHEMA, Columns, Schema
+from tdopf.model.result import LIMITS_SCHEMA, Columns
+from tdopf.model.result_tables import ResultTable, Schema
 
 TOLERANCE_PU = 1e-6  # Voltages; powers on the transmission case's baseMVA; angles in radians.
 RELATIVE_TOLERANCE = 1e-5  # Currents and DER limits.
@@ -66,6 +67,11 @@ class Elements:
         return self.list_names([index])[0].decode(errors="replace")
 
 
+def name_rows(keys: Mapping[ResultTable, np.ndarray]) -> dict[str, Elements]:
+    """Return the elements of each table, by its name."""
+    return {table.name: Elements(each, table.element_kind and f"{table.element_kind}.") for table, each in keys.items()}
+
+
 class RowCollector:
     """Joins groups of rows into the columns of ``schema``."""
 
@@ -96,7 +102,7 @@ class Findings:
         self.feeder = feeder
         self.violations: list[Violation] = []
         self.max_limit_violation_pu = 0.0
-        self._binding_rows = RowCollector(LIMITS_SCHEMA)
+        self.binding_rows = RowCollector(LIMITS_SCHEMA)
 
     def add_violation(
         self, element: str, limit: str, amount: float | None = None, unit: str = "", detail: str = ""
@@ -140,7 +146,7 @@ class Findings:
                 detail += f"; {describe_bound(index)}" if describe_bound else ""
                 self.add_violation(elements.get_name(index), limit, amount, unit, detail)
             (binding,) = (excess_pu >= threshold).nonzero()
-            self._binding_rows.add_rows(elements, binding, limit=limit, value=value, bound=bound, unit=unit)
+            self.binding_rows.add_rows(elements, binding, limit=limit, value=value, bound=bound, unit=unit)
 
     def align_rows(self, table_name: str, columns: Columns, expected: Elements) -> Columns:
         """Return the rows in the order of ``expected.keys``, matched on the first column.
@@ -166,7 +172,7 @@ class Findings:
         return {name: values[order] for name, values in columns.items()}
 
     def get_binding_limits(self) -> Columns:
-        return self._binding_rows.get_columns()
+        return self.binding_rows.get_columns()
 
 
 def _find_largest(values: FloatArray) -> float:

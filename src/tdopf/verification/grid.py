@@ -1,28 +1,30 @@
 """The release check of a whole result: transmission, boundaries and objective, given each feeder's own check."""
 
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray, encode_names
+from tdopf.model.arrays import IntegerArray
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import Columns, Tables, build_transmission_solution
+from tdopf.model.result import Columns, Tables, build_transmission_solution, list_transmission_keys
+from tdopf.model.result_tables import DC_LINES, SHEDDING
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
-from tdopf.verification.feeder import FeederCheck
+from tdopf.verification.feeder import FeederCheck, FeederTotals
 from tdopf.verification.findings import (
     BOUNDARY_TOLERANCE_PU,
     KKT_TOLERANCE,
     MAX_KKT_TOLERANCE,
     OBJECTIVE_TOLERANCE,
     TOLERANCE_PU,
-    Elements,
     Findings,
     Violation,
+    name_rows,
 )
 from tdopf.verification.secondary_costs import compute_control_cost
+from tdopf.verification.shortage import check_bus_shedding, compute_penalty_cost
 from tdopf.verification.transmission import check_transmission, compute_transmission_cost
 
 
@@ -36,7 +38,9 @@ class VerificationReport:
     max_limit_violation_pu: float | None = None
     max_voltage_error_pu: float | None = None  # Of feeder nodes, against the exact power flow.
     warnings: tuple[str, ...] = ()
-    secondary_cost: float | None = None  # Recomputed too.
+    secondary_cost: float | None = None  # Recomputed too, like the next two.
+    unserved_mw: float | None = None
+    penalty_cost: float | None = None
 
     @property
     def passed(self) -> bool:
@@ -55,25 +59,23 @@ class TransmissionCheck:
     solution: TransmissionSolution | None  # As published. None if violations in the rows prevent reading it.
     binding_limits: Columns
     max_limit_violation_pu: float
+    overloads: Columns | None = None  # The priced branch overloads, if any, in EXCESS_SCHEMA.
 
 
 @np.errstate(all="ignore")
 def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables: Tables) -> TransmissionCheck:
     """Check the published transmission ``tables``. ``network`` has the forecast applied."""
     findings = Findings(None)
-    expected = {
-        "buses": Elements(network.buses.number, "bus."),
-        "generators": Elements(np.arange(1, len(network.generators.bus_index) + 1), "gen."),
-        "boundaries": Elements(encode_names(header.feeder_names), "boundary."),
-    }
-    if (network.dc_lines is not None) != ("dc_lines" in tables):
-        findings.add_violation("dc_lines.parquet", "unknown_row" if network.dc_lines is None else "missing_row")
-    elif network.dc_lines is not None:
-        expected["dc_lines"] = Elements(np.arange(1, len(network.dc_lines.from_index) + 1), "dcline.")
+    expected = name_rows(list_transmission_keys(replace(header, transmission=network)))
+    if (DC_LINES.name in expected) != (DC_LINES.name in tables):
+        findings.add_violation(DC_LINES.file_name, "missing_row" if DC_LINES.name in expected else "unknown_row")
+        expected.pop(DC_LINES.name, None)
+    if SHEDDING.name in tables:
+        check_bus_shedding(findings, header.settings.shortage, network, tables[SHEDDING.name])
     # No check uses a price, which is null where the optimum does not determine it.
     price = tables["buses"]["price_per_mwh"]
     tables = tables | {"buses": tables["buses"] | {"price_per_mwh": np.where(np.isnan(price), 0.0, price)}}
-    tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
+    tables |= {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
     if findings.violations:
         return TransmissionCheck(tuple(findings.violations), None, findings.get_binding_limits(), 0.0)
 
@@ -87,9 +89,9 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
         for column, bus in (("from_bus", lines.from_index), ("to_bus", lines.to_index)):
             bus_error = (tables["dc_lines"][column] - network.buses.number[bus]).astype(float)
             findings.check_errors(expected["dc_lines"], "bus_number", bus_error, 0, "")
-    check_transmission(findings, network, solution, feeder_bus)
+    overloads = check_transmission(findings, network, solution, feeder_bus, header.settings.shortage)
     limits = findings.get_binding_limits()
-    return TransmissionCheck(tuple(findings.violations), solution, limits, findings.max_limit_violation_pu)
+    return TransmissionCheck(tuple(findings.violations), solution, limits, findings.max_limit_violation_pu, overloads)
 
 
 @np.errstate(all="ignore")
@@ -131,14 +133,31 @@ def verify_grid(
     ):
         if residual is not None and not 0 <= residual <= limit:
             findings.add_violation("summary", name, residual - limit, detail=f"value {residual:.3g}, limit {limit:g}")
+    policy, shedding_feeders = header.settings.shortage, list_shedding_feeders(feeder_checks)
+    for name, own in shedding_feeders.items() if policy is None else ():
+        findings.violations.append(Violation(name, "loads", "shedding_not_permitted", own.shed_mw, "MW"))
+    unserved_mw = 0.0 if solution.shed_mva is None else float(solution.shed_mva.real.sum())
+    unserved_mw += sum(own.shed_mw for own in shedding_feeders.values())
     return VerificationReport(
         violations=(*feeder_violations, *findings.violations),
         objective=cost,
         secondary_cost=secondary,
+        unserved_mw=unserved_mw,
+        penalty_cost=compute_penalty_cost(policy, unserved_mw, transmission.overloads),
         max_boundary_mismatch_pu=max_mismatch_pu,
         max_limit_violation_pu=max([transmission.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
         max_voltage_error_pu=max((total.max_voltage_error_pu for total in totals), default=0.0),
     )
+
+
+def list_shedding_feeders(feeder_checks: Sequence[FeederCheck]) -> dict[str, FeederTotals]:
+    return {check.feeder: check.totals for check in feeder_checks if check.totals and check.totals.shed_fraction}
+
+
+def collect_excesses(transmission: TransmissionCheck, feeder_checks: Sequence[FeederCheck]) -> dict[str, Columns]:
+    """Return the rows of violations.parquet by feeder. The transmission network has the empty name."""
+    excesses = {check.feeder: check.excesses for check in feeder_checks if check.excesses}
+    return {"": transmission.overloads} | excesses if transmission.overloads else excesses
 
 
 def sum_secondary_costs(

@@ -3,9 +3,13 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
+from tdopf.model.branch_ratings import select_rating
+from tdopf.model.result import Columns
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import Branches, CostCurves, DcLines, Generators, TransmissionNetwork
 from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings
+from tdopf.verification.shortage import record_overloads
 
 _DEGREES_PER_RADIAN = 180 / np.pi
 
@@ -32,12 +36,12 @@ def compute_branch_flows(
 def compute_transmission_cost(network: TransmissionNetwork, solution: TransmissionSolution) -> float:
     """Return the cost in $/h of the generators and DC lines in service."""
     generators = network.generators
-    costs = _evaluate_cost_curves(generators.active_cost, solution.generator_p_mw)
+    costs = evaluate_cost_curves(generators.active_cost, solution.generator_p_mw)
     if generators.reactive_cost is not None:
-        costs += _evaluate_cost_curves(generators.reactive_cost, solution.generator_q_mvar)
+        costs += evaluate_cost_curves(generators.reactive_cost, solution.generator_q_mvar)
     cost = float(costs[generators.in_service].sum())
     if (lines := network.dc_lines) is not None:
-        cost += float(_evaluate_cost_curves(lines.cost, _get_dc_line_power(solution)[0])[lines.in_service].sum())
+        cost += float(evaluate_cost_curves(lines.cost, _get_dc_line_power(solution)[0])[lines.in_service].sum())
     return cost
 
 
@@ -46,7 +50,7 @@ def _get_dc_line_power(solution: TransmissionSolution) -> FloatArray:
     return solution.dc_line_power.T
 
 
-def _evaluate_cost_curves(curves: CostCurves, power: FloatArray) -> FloatArray:
+def evaluate_cost_curves(curves: CostCurves, power: FloatArray) -> FloatArray:
     owner = curves.segment_owner
     envelope = np.zeros(len(power))
     envelope[owner] = -np.inf
@@ -55,18 +59,26 @@ def _evaluate_cost_curves(curves: CostCurves, power: FloatArray) -> FloatArray:
 
 
 def check_transmission(
-    findings: Findings, network: TransmissionNetwork, solution: TransmissionSolution, feeder_bus: IntegerArray
-) -> None:
-    """Check the balances and limits, with feeder ``k`` drawing its boundary power at bus index ``feeder_bus[k]``."""
+    findings: Findings,
+    network: TransmissionNetwork,
+    solution: TransmissionSolution,
+    feeder_bus: IntegerArray,
+    policy: ShortagePolicy | None = None,
+) -> Columns | None:
+    """Check the balances and limits, with feeder ``k`` drawing its boundary power at bus index ``feeder_bus[k]``.
+
+    Return the overloads that ``policy`` prices, if any. ``check_bus_shedding`` checks the amounts of shed load.
+    """
     flows = compute_branch_flows(network, solution)
     _check_buses(findings, network, solution, feeder_bus, flows)
     _check_generators(findings, network, solution)
     _check_reactive_capability(findings, network.generators, solution, network.base_mva)
     _check_units(findings, network.generators, solution.generator_p_mw, network.base_mva)
-    _check_branches(findings, network.branches, solution, flows, network.base_mva)
+    overloads = _check_branches(findings, network.branches, solution, flows, network.base_mva, policy)
     if network.dc_lines is not None:
         _check_dc_lines(findings, network.dc_lines, _get_dc_line_power(solution), network.base_mva)
         _check_converter_currents(findings, network.dc_lines, solution, network.base_mva)
+    return overloads
 
 
 def _check_buses(
@@ -77,7 +89,8 @@ def _check_buses(
     flows: tuple[ComplexArray, ComplexArray],
 ) -> None:
     buses, active = network.buses, network.buses.in_service
-    mismatch = buses.load_mw + 1j * buses.load_mvar + (buses.shunt_mw - 1j * buses.shunt_mvar) * solution.voltage_pu**2
+    served_mva = buses.load_mw + 1j * buses.load_mvar - (0 if solution.shed_mva is None else solution.shed_mva)
+    mismatch = served_mva + (buses.shunt_mw - 1j * buses.shunt_mvar) * solution.voltage_pu**2
     np.add.at(mismatch, network.branches.from_index, flows[0])
     np.add.at(mismatch, network.branches.to_index, flows[1])
     np.add.at(mismatch, feeder_bus, solution.boundary_p_mw + 1j * solution.boundary_q_mvar)
@@ -195,15 +208,27 @@ def _check_branches(
     solution: TransmissionSolution,
     flows: tuple[ComplexArray, ComplexArray],
     base_mva: float,
-) -> None:
-    active = branches.in_service
+    policy: ShortagePolicy | None,
+) -> Columns | None:
+    active, overloads = branches.in_service, None
     names = Elements(np.flatnonzero(active) + 1, "branch.")
-    flow_mva, limit_mva = np.abs(flows)[:, active], np.tile(branches.rating_mva[active], (2, 1))
-    if branches.max_mva_per_pu is not None:
-        end_pu = solution.voltage_pu[np.array([branches.from_index[active], branches.to_index[active]])]
-        limit_mva = np.fmin(limit_mva, branches.max_mva_per_pu[active].T * end_pu)
+    flow_mva, limit_mva = np.abs(flows)[:, active], _compute_end_limits(branches, solution.voltage_pu)
+    if policy is not None and policy.branch_overload_price_per_mvah is not None:
+        emergency_mva = _compute_end_limits(select_rating(branches, "C"), solution.voltage_pu)
+        limit_mva, overloads = record_overloads(findings, names, flow_mva, limit_mva, emergency_mva, base_mva)
     worst = (flow_mva - limit_mva).argmax(axis=0), np.arange(active.sum())  # The end with the smaller margin.
     findings.check_bounds(names, "apparent_power", flow_mva[worst], (None, limit_mva[worst]), "MVA", base=base_mva)
     difference = (solution.angle_deg[branches.from_index] - solution.angle_deg[branches.to_index])[active]
     bounds = (branches.angle_min_deg[active], branches.angle_max_deg[active])
     findings.check_bounds(names, "angle_difference", difference, bounds, "deg", base=_DEGREES_PER_RADIAN)
+    return overloads
+
+
+def _compute_end_limits(branches: Branches, voltage_pu: FloatArray) -> FloatArray:
+    """Return [end, branch in service]: the MVA that the limits of apparent power and of current allow."""
+    active = branches.in_service
+    limit_mva = np.tile(branches.rating_mva[active], (2, 1))
+    if branches.max_mva_per_pu is None:
+        return limit_mva
+    end_pu = voltage_pu[np.array([branches.from_index[active], branches.to_index[active]])]
+    return np.fmin(limit_mva, branches.max_mva_per_pu[active].T * end_pu)

@@ -9,22 +9,23 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.result.files import DC_LINES_FILE, FORMAT_VERSION, SUMMARY_FILE, decode_table
+from tdopf.formats.result.files import FORMAT_VERSION, SUMMARY_FILE, decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_numpy
 from tdopf.formats.tables.resource_errors import raise_if_resource_error
-from tdopf.model.arrays import encode_names
-from tdopf.model.conditions import get_device_names
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder, GridHeader
 from tdopf.model.result import (
-    FEEDER_SCHEMAS,
     Columns,
-    Schema,
     Tables,
     build_feeder_solution,
     build_transmission_solution,
-    get_transmission_schemas,
+    create_empty_columns,
+    get_shed_fractions,
+    list_feeder_keys,
+    list_transmission_keys,
+    select_rows,
 )
+from tdopf.model.result_tables import FEEDER_TABLES, SHEDDING, SOLUTION_TABLES, ResultTable, Schema
 from tdopf.model.solution import FeederSolution, TransmissionSolution
 
 _FIGURES = ("objective", "kkt_residual")
@@ -35,6 +36,7 @@ _OTHER_FIGURES = (
     "max_limit_violation_pu",
     "max_voltage_error_pu",
 )
+_LATER_FIGURES = ("unserved_mw", "penalty_cost")
 
 
 @contextmanager
@@ -68,6 +70,7 @@ def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
             raise ValueError(f"format_version is {summary.get('format_version')!r}; expected {FORMAT_VERSION}")
         # Only a result that predates initial_state_digest may lack one of these.
         others = [name for name in _OTHER_FIGURES if name in summary or "initial_state_digest" in summary]
+        others += [name for name in _LATER_FIGURES if name in summary]
         for name in (*_FIGURES, *others):
             if type(value := summary.get(name)) not in (int, float) or not abs(summary[name]) <= sys.float_info.max:
                 raise ValueError(f"{name} is {value!r:.40}; expected a finite number")
@@ -82,65 +85,61 @@ def decode_optional_columns(files: Mapping[str, bytes], file_name: str, schema: 
 
 
 def decode_transmission_tables(files: Mapping[str, bytes]) -> Tables:
-    tables = {}
-    for name, schema in get_transmission_schemas(DC_LINES_FILE in files).items():
-        with _open_file(files, f"{name}.parquet") as data:
-            tables[name] = convert_columns(decode_table(data), schema)
-    return tables
+    """Return the required columns of ``SOLUTION_TABLES``. Only a table with a condition may be missing."""
+    present = [table for table in SOLUTION_TABLES if not table.condition or table.file_name in files]
+    return {table.name: _decode_columns(files, table) for table in present}
+
+
+def _decode_columns(files: Mapping[str, bytes], table: ResultTable, feeder: str | None = None) -> Columns:
+    with _open_file(files, table.file_name) as data:
+        return convert_columns(decode_table(data, feeder), table.required_schema)
 
 
 def decode_feeder_tables(files: Mapping[str, bytes], feeder_names: tuple[str, ...]) -> dict[str, Tables]:
     """Return the tables of each of ``feeder_names``, and of any other feeder that has rows."""
-    empty_tables: Tables = {
-        name: {column: np.empty(0, column_type) for column, column_type in schema.items()}
-        for name, schema in FEEDER_SCHEMAS.items()
-    }
+    empty_tables = {table.name: create_empty_columns(table.required_schema) for table in FEEDER_TABLES}
     tables_by_feeder = {feeder: dict(empty_tables) for feeder in feeder_names}
-    for name, schema in FEEDER_SCHEMAS.items():
-        for feeder, columns in decode_rows_by_feeder(files, f"{name}.parquet", schema).items():
-            tables_by_feeder.setdefault(feeder, dict(empty_tables))[name] = columns
+    for table in FEEDER_TABLES:
+        for feeder, columns in decode_rows_by_feeder(files, table).items():
+            tables_by_feeder.setdefault(feeder, dict(empty_tables))[table.name] = columns
     return tables_by_feeder
 
 
-def decode_rows_by_feeder(files: Mapping[str, bytes], file_name: str, schema: Schema) -> dict[str, Columns]:
-    """Return the rows of each feeder that has any. A null feeder has the empty name."""
-    with _open_file(files, file_name) as data:
+def decode_rows_by_feeder(files: Mapping[str, bytes], declaration: ResultTable) -> dict[str, Columns]:
+    """Return the required columns of each feeder that has any rows. A null feeder has the empty name."""
+    with _open_file(files, declaration.file_name) as data:
         table = decode_table(data)
         owners = table["feeder"].cast(pa.string()).fill_null("").combine_chunks().dictionary_encode()
-        columns = convert_columns(table, schema)
+        columns = convert_columns(table, declaration.required_schema)
     owner_index = owners.indices.to_numpy()
     row_groups = np.split(np.argsort(owner_index, kind="stable"), np.cumsum(np.bincount(owner_index)))[:-1]
     return {
-        feeder: {column: values[rows] for column, values in columns.items()}
+        feeder: select_rows(columns, rows)
         for feeder, rows in zip(owners.dictionary.to_pylist(), row_groups, strict=True)
     }
 
 
 def decode_transmission_solution(header: GridHeader, files: Mapping[str, bytes]) -> TransmissionSolution:
+    """``files`` needs those of ``list_solution_files``."""
     tables = decode_transmission_tables(files)
-    network = header.transmission
-    generator_numbers = np.arange(1, len(network.generators.bus_index) + 1)
-    keys = [network.buses.number, generator_numbers, encode_names(header.feeder_names)]
-    if network.dc_lines is not None:
-        keys.append(np.arange(1, len(network.dc_lines.from_index) + 1))
-    if len(keys) != len(tables):
-        raise InputError(f"{DC_LINES_FILE}: a result has this file exactly if its grid has DC lines")
-    _check_row_keys(tables, *keys)
+    for table in SOLUTION_TABLES:
+        if table.is_in_grid(header) != (table.name in tables):
+            raise InputError(f"{table.file_name}: a result has this file exactly if this holds: {table.condition}")
+    _check_row_keys(tables, list_transmission_keys(header))
     return build_transmission_solution(tables)
 
 
 def decode_feeder_solution(feeder: Feeder, files: Mapping[str, bytes]) -> FeederSolution:
     """Decode one feeder's solution. Its own node part can replace nodes.parquet in ``files``."""
-    tables = {}
-    for name, schema in FEEDER_SCHEMAS.items():
-        with _open_file(files, f"{name}.parquet") as data:
-            tables[name] = convert_columns(decode_table(data, feeder.name), schema)
-    circuit = feeder.circuit
-    _check_row_keys(tables, circuit.ders.name, get_device_names(circuit), circuit.nodes.name)
-    return build_feeder_solution(tables)
+    tables = {table.name: _decode_columns(files, table, feeder.name) for table in FEEDER_TABLES}
+    _check_row_keys(tables, list_feeder_keys(feeder.circuit))
+    shedding = _decode_columns(files, SHEDDING) if SHEDDING.file_name in files else None
+    return build_feeder_solution(tables, get_shed_fractions(shedding).get(feeder.name, 0.0))
 
 
-def _check_row_keys(tables: Tables, *expected_keys: np.ndarray) -> None:
-    for (name, columns), expected in zip(tables.items(), expected_keys, strict=True):
-        if not np.array_equal(next(iter(columns.values())), expected):
-            raise InputError(f"{name}.parquet: the rows do not match the grid; the result is of another model version")
+def _check_row_keys(tables: Tables, expected_keys: Mapping[ResultTable, np.ndarray]) -> None:
+    for table, expected in expected_keys.items():
+        if not np.array_equal(next(iter(tables[table.name].values())), expected):
+            raise InputError(
+                f"{table.file_name}: the rows do not match the grid; the result is of another model version"
+            )

@@ -10,18 +10,22 @@ from tdopf.formats.result.files import VIOLATIONS_FILE
 from tdopf.formats.result.violations import VIOLATIONS_FORMAT_VERSION
 from tdopf.model.arrays import encode_names
 from tdopf.model.errors import InputError
-from tdopf.model.result import EXCESS_SCHEMA, Columns
+from tdopf.model.result import EXCESS_SCHEMA, Columns, create_empty_columns, select_rows
+from tdopf.model.result_tables import VIOLATIONS
 
 _METADATA = {b"format_version": str(VIOLATIONS_FORMAT_VERSION).encode()}
 
 
 def encode_excesses(excesses: Mapping[str, Columns]) -> bytes:
-    """Encode every feeder's rows: first those beyond an emergency limit, then by their excess over their bound."""
+    """Encode every feeder's rows: first those beyond an emergency limit, then by their excess over their bound.
+
+    The transmission network has the empty name.
+    """
+    excesses = excesses or {"": create_empty_columns(EXCESS_SCHEMA)}
     columns = {name: np.concatenate([rows[name] for rows in excesses.values()]) for name in EXCESS_SCHEMA}
     columns["feeder"] = encode_names(list(excesses)).repeat([len(rows["value"]) for rows in excesses.values()])
     order = np.lexsort((-abs(columns["value"] / columns["bound"] - 1), ~columns["exceeds_emergency"]))
-    columns = {name: values.take(order) for name, values in columns.items()}
-    return encode_columns(columns, {"feeder": bytes} | EXCESS_SCHEMA, _METADATA)
+    return encode_columns(VIOLATIONS, select_rows(columns, order), _METADATA)
 
 
 def decode_excesses(files: Mapping[str, bytes]) -> dict[str, Columns]:
@@ -31,4 +35,4 @@ def decode_excesses(files: Mapping[str, bytes]) -> dict[str, Columns]:
     metadata = decode_named_table(files, VIOLATIONS_FILE, ["feeder", *EXCESS_SCHEMA]).schema.metadata
     if not _METADATA.items() <= (metadata or {}).items():
         raise InputError(f"{VIOLATIONS_FILE}: expected format_version {VIOLATIONS_FORMAT_VERSION} in its metadata")
-    return decode_rows_by_feeder(files, VIOLATIONS_FILE, EXCESS_SCHEMA)
+    return decode_rows_by_feeder(files, VIOLATIONS)

@@ -10,28 +10,27 @@ import pyarrow.parquet as pq
 from tdopf.filesystem.durability import sync_path
 from tdopf.formats.tables.parquet_input import copy_to_arrow
 from tdopf.model.errors import InputError
+from tdopf.model.result_tables import (
+    BRANCHES,
+    INITIAL_STATE,
+    LIMITS,
+    NODES,
+    PRICES,
+    RESULT_TABLES,
+    VIOLATIONS,
+    Origin,
+    list_tables,
+)
 
 FORMAT_VERSION = 1
 
 SUMMARY_FILE = "summary.json"
-NODES_FILE = "nodes.parquet"
-LIMITS_FILE = "limits.parquet"
-INITIAL_STATE_FILE = "initial_state.parquet"  # Present only if the case depended on the previous result.
-DC_LINES_FILE = "dc_lines.parquet"  # Present only if the grid has DC lines.
-VIOLATIONS_FILE = "violations.parquet"  # Present only if the result is degraded.
-RESULT_FILES = (
-    SUMMARY_FILE,
-    "buses.parquet",
-    "generators.parquet",
-    "boundaries.parquet",
-    "ders.parquet",
-    "devices.parquet",
-    LIMITS_FILE,
-    NODES_FILE,
-)
-_OPTIONAL_FILES = (INITIAL_STATE_FILE, DC_LINES_FILE, VIOLATIONS_FILE)
-# A cluster computes these on request, and does not store them.
-DERIVED_FILES = BRANCHES_FILE, PRICES_FILE = "branches.parquet", "prices.parquet"
+NODES_FILE, LIMITS_FILE, VIOLATIONS_FILE = NODES.file_name, LIMITS.file_name, VIOLATIONS.file_name
+INITIAL_STATE_FILE, BRANCHES_FILE, PRICES_FILE = INITIAL_STATE.file_name, BRANCHES.file_name, PRICES.file_name
+_STORED_TABLES = [table for table in RESULT_TABLES if table.origin is not Origin.DERIVED]
+RESULT_FILES = (SUMMARY_FILE, *(table.file_name for table in _STORED_TABLES if not table.condition))
+_OPTIONAL_FILES = tuple(table.file_name for table in _STORED_TABLES if table.condition)
+DERIVED_FILES = tuple(table.file_name for table in list_tables(Origin.DERIVED))
 _PENDING_SUMMARY_FILE = f"{SUMMARY_FILE}.tmp"
 
 

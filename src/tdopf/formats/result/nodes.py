@@ -38,9 +38,10 @@ from tdopf.formats.tables.thrift import (
 )
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IntegerArray, NameArray
-from tdopf.model.result import FEEDER_SCHEMAS, Columns, Schema
+from tdopf.model.result import Columns
+from tdopf.model.result_tables import NODES, Schema
 
-_SCHEMA: Schema = {"feeder": bytes, **FEEDER_SCHEMAS["nodes"]}
+_SCHEMA: Schema = {column.name: column.type for column in NODES.columns}
 _MAGIC = b"PAR1"
 _LENGTH_BYTES = 4
 _NUMBER_BYTES = 8

@@ -24,7 +24,7 @@ from tdopf.formats.result.contingencies import ContingencyReport, create_report
 from tdopf.formats.result.decoding import decode_transmission_solution
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, create_operating_point, list_outages
 from tdopf.model.ramps import remove_ramp_limits
-from tdopf.model.result import get_transmission_schemas
+from tdopf.model.result_tables import list_solution_files
 
 logger = logging.getLogger(__name__)
 
@@ -95,8 +95,7 @@ class ScreeningRunner:
     async def _load_operating_point(self, case: CaseRecord) -> OperatingPoint:
         header = (await self._inputs.load_model(case.model)).header
         forecast = (await self._inputs.load_forecast(case.model, case.forecast, case.table_version)).forecast
-        names = [f"{name}.parquet" for name in get_transmission_schemas(header.transmission.dc_lines is not None)]
-        files = {name: await self._catalog.read_result_file(case, name) for name in names}
+        files = {name: await self._catalog.read_result_file(case, name) for name in list_solution_files(header)}
         solution = await asyncio.to_thread(decode_transmission_solution, header, files)
         return create_operating_point(header, remove_ramp_limits(forecast), solution)
 
