@@ -27,6 +27,7 @@ from tdopf.api.errors import (
     UnavailableError,
     create_error,
 )
+from tdopf.api.freshness import CaseFile, add_freshness, get_freshness
 from tdopf.api.gateways import GatewayPool, decode_reply, format_path
 from tdopf.api.result import Result
 from tdopf.model.forecast_time import format_revision
@@ -253,7 +254,7 @@ class Client:
     def wait_for_case(self, case: types.Case) -> types.Case:
         """Return ``case`` once its status is final. An outage is waited out for as long as the case's deadline."""
         expiry = time.monotonic() + case.deadline_seconds
-        warnings, received_at = case.warnings, case.received_at
+        warnings, received_at, freshness = case.warnings, case.received_at, get_freshness(case)
         while not case.status.is_final:
             try:
                 case = self.get_case(case.grid, case.case_id, wait=_POLL_SECONDS)
@@ -264,7 +265,7 @@ class Client:
                 raise NotFoundError(
                     f"case {case.case_id} of grid {case.grid!r} was deleted; another now has its ID", 404
                 )
-        return msgspec.structs.replace(case, warnings=warnings)
+        return add_freshness(msgspec.structs.replace(case, warnings=warnings), freshness)
 
     def list_cases(
         self, grid: str, *, studies: bool = False, before: CaseId | None = None, limit: int | None = None
@@ -274,14 +275,14 @@ class Client:
         query = {"before": before and _format_case_id(before), "limit": limit}
         return self._gateways.request_json("GET", path, list[types.Case], query=query)
 
-    def read_forecast(self, grid: str, case_id: CaseId) -> bytes:
+    def read_forecast(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the table of a case, as it was submitted."""
-        return self._gateways.get_bytes(format_path("grids", grid, "forecasts", _format_case_id(case_id), "table"))
+        return self._gateways.get_case_file(format_path("grids", grid, "forecasts", _format_case_id(case_id), "table"))
 
-    def read_initial_state(self, grid: str, case_id: CaseId) -> bytes:
+    def read_initial_state(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the Parquet table of the state that a case started from, also if it failed."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "initial-state")
-        return self._gateways.get_bytes(path)
+        return self._gateways.get_case_file(path)
 
     def list_violations(
         self, grid: str, case_id: CaseId, *, feeder: str | None = None, limit: int | None = None
@@ -290,10 +291,10 @@ class Client:
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "violations")
         return self._gateways.request_json("GET", path, types.BindingLimits, query={"feeder": feeder, "limit": limit})
 
-    def read_violations(self, grid: str, case_id: CaseId) -> bytes:
+    def read_violations(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the Parquet table of every limit that an infeasible or degraded case exceeds."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "violations.parquet")
-        return self._gateways.get_bytes(path)
+        return self._gateways.get_case_file(path)
 
     def get_latest(self, grid: str) -> types.LatestSummary:
         return self._gateways.request_json("GET", format_path("grids", grid, "latest"), types.LatestSummary)
@@ -326,10 +327,18 @@ class Client:
             if time.monotonic() >= expiry:
                 return None
 
-    def get_result(self, grid: str, case_id: CaseId = types.LATEST) -> Result:
-        """Return the result of a published case; by default, the latest. A bare time follows corrections."""
+    def get_result(self, grid: str, case_id: CaseId | types.LatestSummary = types.LATEST) -> Result:
+        """Return the result of a published case; by default, the latest. A bare time follows corrections.
+
+        A reply of ``get_latest`` or ``wait_for_latest`` gives its own result, with its staleness.
+        """
+        freshness = None
+        if isinstance(case_id, types.LatestSummary):
+            assert case_id.forecast_time
+            freshness, case_id = get_freshness(case_id), format_revision(case_id.forecast_time, case_id.revision)
         path = format_path("grids", grid, "results", _format_case_id(case_id))
-        return Result(self._gateways, self._gateways.request_json("GET", path, types.ResultInfo))
+        info = self._gateways.request_json("GET", path, types.ResultInfo)
+        return Result(self._gateways, add_freshness(info, freshness))
 
     def get_progress(self, grid: str, case_id: CaseId | None = None) -> types.Progress:
         """Return the iterations of ``case_id`` while it runs; by default, of a running case or the last one."""

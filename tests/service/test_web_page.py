@@ -116,6 +116,7 @@ def test_page_follows_results_and_shows_why_a_case_failed(cluster, client, page,
     failed = run_forecast(client, "live", 1, f"feeder,element,ampacity_scale\n{MARKUP_NAME},limits,0.05\n".encode())
     assert MARKUP_NAME in failed.reason
     expect(page.locator("#latest-state")).to_have_text("stale")
+    expect(page.locator("#profile-note")).to_contain_text("Stale: the result for")
     expect(page.locator("#latest-alerts")).to_contain_text(failed.reason)
     expect(page.locator("#cases .detail")).to_have_text(failed.reason)
     expect(page.locator("#convergence-state")).to_have_text("failed")

@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from tdopf.api.freshness import FreshnessFields
+
 ScreeningStatus = Literal["disabled", "pending", "skipped", "failed", "completed"]
 ContingencyTableName = Literal["outages", "violations"]
 
@@ -40,7 +42,7 @@ class ContingencyOutage(Struct, frozen=True):
     violation_count: int
 
 
-class Contingencies(Struct, frozen=True):
+class Contingencies(FreshnessFields, frozen=True):
     """The N-1 screening of a result. Unless it is completed, it has a reason and no summary."""
 
     case_id: str

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from tdopf.api.freshness import FreshnessFields
 from tdopf.api.types import BindingLimits
 
 
@@ -24,7 +25,7 @@ class BranchFlow(Struct, frozen=True):
     shadow_price: Annotated[float | None, Meta(description="$/h per MVA of the rating; null if it is not unique.")]
 
 
-class BranchFlows(Struct, frozen=True):
+class BranchFlows(FreshnessFields, frozen=True):
     """The most loaded branches first."""
 
     total_count: int
@@ -44,7 +45,7 @@ class BusPrice(Struct, frozen=True):
     price_per_mvarh: float | None
 
 
-class BusPrices(Struct, frozen=True):
+class BusPrices(FreshnessFields, frozen=True):
     """The buses with the largest magnitude of ``congestion_per_mwh`` first."""
 
     total_count: int
@@ -72,7 +73,7 @@ class ColumnChange(Struct, frozen=True):
     largest: tuple[ValueChange, ...]
 
 
-class Comparison(Struct, frozen=True):
+class Comparison(FreshnessFields, frozen=True):
     """What changed from a base result to another one. Costs are in $/h."""
 
     base_objective: float

@@ -18,6 +18,7 @@ import msgspec
 
 from tdopf.api.errors import InvalidRequestError, ServiceError, UnavailableError, create_error
 from tdopf.api.failover import Failover
+from tdopf.api.freshness import CaseFile, parse_freshness_headers
 from tdopf.api.probes import GatewayProbes
 from tdopf.api.types import REQUEST_ID_HEADER, ErrorReply
 
@@ -98,6 +99,9 @@ class GatewayPool:
 
     def get_bytes(self, path: str) -> bytes:
         return self.send_request("GET", path, httpx.Response.read)
+
+    def get_case_file(self, path: str) -> CaseFile:
+        return self.send_request("GET", path, _read_case_file)
 
     def send_request(
         self,
@@ -202,6 +206,12 @@ def _normalize_url(text: str) -> str:
     if url.scheme not in ("http", "https") or not url.host:
         raise InvalidRequestError(f"gateway URL {text!r} must start with http:// or https://")
     return str(url).rstrip("/")
+
+
+def _read_case_file(response: httpx.Response) -> CaseFile:
+    file = CaseFile(response.read())
+    file.freshness = parse_freshness_headers(response.headers)
+    return file
 
 
 def _read_status_code(response: httpx.Response) -> int:

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from tdopf.api.freshness import FreshnessFields, StalenessFields
 from tdopf.model.case_status import CaseKind as CaseKind
 from tdopf.model.case_status import CaseStatus as CaseStatus
 from tdopf.model.forecast_time import format_revision, format_time
@@ -76,6 +77,7 @@ class GridInfo(Struct, frozen=True):
         str | None, Meta(description="The newest forecast after `latest` that failed or was late, unless withdrawn.")
     ] = None
     error: str | None = None  # Only in the list of grids: why requests for this one get 503.
+    stale: Annotated[bool | None, Meta(description="Of `latest`; null without one.")] = None
 
 
 class FeederInfo(Struct, frozen=True):
@@ -116,7 +118,7 @@ class GridImport(Struct, frozen=True, tag="grid"):
 ImportEvent = ImportProgress | GridImport | ErrorReply
 
 
-class Case(Struct, frozen=True):
+class Case(StalenessFields, frozen=True):
     """A submitted forecast, study or replay.
 
     ``case_id`` is the forecast time, has a suffix such as ``-r1`` for a
@@ -207,7 +209,7 @@ class IterationRecord(Struct, frozen=True):
     elapsed_seconds: float
 
 
-class Progress(Struct, frozen=True):
+class Progress(FreshnessFields, frozen=True):
     """The convergence of a grid's running case, or of its last one."""
 
     case_id: str
@@ -215,7 +217,7 @@ class Progress(Struct, frozen=True):
     iterations: tuple[IterationRecord, ...]
 
 
-class ResultInfo(Struct, frozen=True):
+class ResultInfo(FreshnessFields, frozen=True):
     """A published case, the size in bytes of each unexpired file, and how the solve went."""
 
     case: Case
@@ -245,7 +247,7 @@ class DeviceSetting(Struct, frozen=True):
     held: Annotated[bool, Meta(description="The solver held the device instead of optimizing it.")] = False
 
 
-class FeederSetpoints(Struct, frozen=True):
+class FeederSetpoints(FreshnessFields, frozen=True):
     """One feeder's row of ``boundaries.parquet``, with its rows of ``ders.parquet`` and ``devices.parquet``."""
 
     feeder: str
@@ -267,7 +269,7 @@ class NodeVoltage(Struct, frozen=True):
     voltage_max_pu: float | None = None
 
 
-class VoltageProfile(Struct, frozen=True):
+class VoltageProfile(FreshnessFields, frozen=True):
     """One feeder's voltages to ground, with the lowest and the highest bound that applied to any node in the case."""
 
     feeder: str
@@ -293,7 +295,7 @@ class BindingLimit(Struct, frozen=True):
     exceeds_emergency: bool = False
 
 
-class BindingLimits(Struct, frozen=True):
+class BindingLimits(FreshnessFields, frozen=True):
     total_count: int
     limits: tuple[BindingLimit, ...]
 

@@ -8,6 +8,7 @@ import click
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
+from tdopf.cli.summaries import print_freshness
 from tdopf.cli.terminal import print_fields, print_table
 
 if TYPE_CHECKING:
@@ -30,7 +31,6 @@ def show_contingencies(
     Exits with 1 if the result has no completed screening.
     """
     from tdopf.api.contingencies import ContingencyTableName
-    from tdopf.filesystem.export_directory import write_export
     from tdopf.formats.result.files import SUMMARY_FILE
 
     if output_directory and (output_directory / SUMMARY_FILE).exists():
@@ -42,11 +42,12 @@ def show_contingencies(
     if screening.summary is None:
         raise CommandError(f"the screening of case {screening.case_id} is {screening.status}: {screening.reason}")
     if output_directory:
-        files = {f"{name}.parquet": [result.read_contingency_file(name)] for name in get_args(ContingencyTableName)}
-        write_export(output_directory, "contingencies", result.summary.digest, files)
+        files = {f"{name}.parquet": result.read_contingency_file(name) for name in get_args(ContingencyTableName)}
+        result.write_export(output_directory, "contingencies", files)
     if as_json:
         print_json(screening)
     else:
+        print_freshness(result.freshness)
         _print_screening(screening, screening.summary)
 
 

@@ -9,6 +9,7 @@ from tdopf.cli.connection import pass_client
 from tdopf.cli.output import json_option, print_json
 from tdopf.cli.parameters import INPUT_DIRECTORY, time_option
 from tdopf.cli.results import print_binding_limits
+from tdopf.cli.summaries import print_freshness
 from tdopf.cli.terminal import print_fields, print_table
 
 if TYPE_CHECKING:
@@ -28,10 +29,12 @@ _changes_option = click.option(
 @pass_client
 def show_branch_flows(client: "Client", grid: str, time: str, limit: int, as_json: bool) -> None:
     """List the most loaded transmission branches in a result of GRID."""
-    flows = client.get_result(grid, time).list_branch_flows(limit=limit)
+    result = client.get_result(grid, time)
+    flows = result.list_branch_flows(limit=limit)
     if as_json:
         print_json(flows)
         return
+    print_freshness(result.freshness)
     print_table(
         ["Branch", "From", "To", "P (MW)", "Q (Mvar)", "Loss (MW)", "Rating (MVA)", "Loading (%)", "$/h per MVA"],
         [
@@ -53,10 +56,12 @@ def show_branch_flows(client: "Client", grid: str, time: str, limit: int, as_jso
 @pass_client
 def show_bus_prices(client: "Client", grid: str, time: str, limit: int, as_json: bool) -> None:
     """List the price components of the most congested buses in a result of GRID."""
-    prices = client.get_result(grid, time).list_bus_prices(limit=limit)
+    result = client.get_result(grid, time)
+    prices = result.list_bus_prices(limit=limit)
     if as_json:
         print_json(prices)
         return
+    print_freshness(result.freshness)
     print_table(
         ["Bus", "Price ($/MWh)", "Energy", "Loss", "Congestion", "Reactive ($/Mvarh)"],
         [
@@ -103,9 +108,12 @@ def compare_directories(base_directory: Path, result_directory: Path, limit: int
 
 
 def _print_comparison(comparison: "Comparison", as_json: bool) -> None:
+    from tdopf.api.freshness import get_freshness
+
     if as_json:
         print_json(comparison)
         return
+    print_freshness(get_freshness(comparison))
     unmatched = ", ".join(f"{count} in {table}" for table, count in comparison.unmatched_row_counts.items())
     print_fields(
         {

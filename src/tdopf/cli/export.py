@@ -6,11 +6,12 @@ from typing import TYPE_CHECKING
 import click
 
 from tdopf.cli.connection import pass_client
-from tdopf.cli.output import print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
+from tdopf.cli.summaries import print_freshness, print_json_with_freshness
 from tdopf.cli.terminal import show_progress
 
 if TYPE_CHECKING:
+    from tdopf.api.freshness import Freshness
     from tdopf.client import Client
 
 _FILE_NAME_LIMIT = 255  # In bytes.
@@ -35,7 +36,8 @@ def export_csv(
     client: "Client", grid: str, time: str, tables: tuple[str, ...], output_directory: Path, as_json: bool
 ) -> None:
     """Write TABLE.csv for the tables of a result, including branch flows and price components."""
-    _report_files(client.get_result(grid, time).export_csv(output_directory, tables), as_json)
+    result = client.get_result(grid, time)
+    _report_files(result.export_csv(output_directory, tables), result.freshness, as_json)
 
 
 @command.command("matpower")
@@ -45,8 +47,8 @@ def export_csv(
 @pass_client
 def export_matpower(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the solved transmission case, with the feeders' draws added to the bus loads."""
-    _write_file(output_path, client.get_result(grid, time).export_matpower().encode())
-    _report_files([output_path], as_json)
+    result = client.get_result(grid, time)
+    _write_file(output_path, result.export_matpower().encode(), result.freshness, as_json)
 
 
 @command.command("opendss")
@@ -59,16 +61,14 @@ def export_opendss(
     client: "Client", grid: str, time: str, feeders: tuple[str, ...], output_directory: Path, as_json: bool
 ) -> None:
     """Write FEEDER.dss, which reproduces the result when OpenDSS runs it after the feeder's own model."""
-    from tdopf.filesystem.export_directory import write_export
-
     result = client.get_result(grid, time)
     names = feeders or [feeder.name for feeder in result.list_feeders()]
     files = {}
     with show_progress("Exporting") as report_progress:
         for index, script in enumerate(result.export_opendss_scripts(names)):
-            files[_format_script_name(names[index])] = [script.encode(errors="surrogateescape")]
+            files[_format_script_name(names[index])] = script.encode(errors="surrogateescape")
             report_progress(index + 1, len(names))
-    _report_files(write_export(output_directory, "opendss", result.summary.digest, files), as_json)
+    _report_files(result.write_export(output_directory, "opendss", files), result.freshness, as_json)
 
 
 def _format_script_name(feeder: str) -> str:
@@ -91,8 +91,8 @@ def _format_script_name(feeder: str) -> str:
 @pass_client
 def export_forecast(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the CSV or Parquet table of a case, as it was submitted."""
-    _write_file(output_path, client.read_forecast(grid, time))
-    _report_files([output_path], as_json)
+    table = client.read_forecast(grid, time)
+    _write_file(output_path, table, table.freshness, as_json)
 
 
 @command.command("initial-state")
@@ -102,8 +102,8 @@ def export_forecast(client: "Client", grid: str, time: str, output_path: Path, a
 @pass_client
 def export_initial_state(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the Parquet table of the state that a case started from, also if it failed."""
-    _write_file(output_path, client.read_initial_state(grid, time))
-    _report_files([output_path], as_json)
+    table = client.read_initial_state(grid, time)
+    _write_file(output_path, table, table.freshness, as_json)
 
 
 @command.command("violations")
@@ -113,17 +113,19 @@ def export_initial_state(client: "Client", grid: str, time: str, output_path: Pa
 @pass_client
 def export_violations(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the Parquet table of every limit that an infeasible or degraded case exceeds."""
-    _write_file(output_path, client.read_violations(grid, time))
-    _report_files([output_path], as_json)
+    table = client.read_violations(grid, time)
+    _write_file(output_path, table, table.freshness, as_json)
 
 
-def _write_file(path: Path, data: bytes) -> None:
+def _write_file(path: Path, data: bytes, freshness: "Freshness | None", as_json: bool) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(data)
+    _report_files([path], freshness, as_json)
 
 
-def _report_files(paths: list[Path], as_json: bool) -> None:
+def _report_files(paths: list[Path], freshness: "Freshness | None", as_json: bool) -> None:
     if as_json:
-        print_json({"files": list(map(str, paths))})
+        print_json_with_freshness({"files": list(map(str, paths))}, freshness)
     else:
+        print_freshness(freshness)
         click.echo(f"Wrote {paths[0]}" if len(paths) == 1 else f"Wrote {len(paths)} files")

@@ -124,7 +124,7 @@ def list_grids(client: "Client", as_json: bool) -> None:
         print_json(grids)
         return
     print_table(
-        ["Grid", "Version", "Buses", "Feeders", "Priority", "Latest result"],
+        ["Grid", "Version", "Buses", "Feeders", "Priority", "Latest result", "Stale"],
         [
             [
                 grid.name,
@@ -133,6 +133,7 @@ def list_grids(client: "Client", as_json: bool) -> None:
                 grid.model.feeder_count,
                 "yes" if grid.policy.is_priority else "no",
                 grid.error or (grid.latest_forecast_time and grid.latest_forecast_time.isoformat()),
+                {True: "yes", False: "no", None: None}[grid.stale],
             ]
             for grid in grids
         ],

@@ -8,6 +8,7 @@ import click
 
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import ExitStatus, print_json
+from tdopf.cli.summaries import print_freshness
 from tdopf.cli.terminal import print_table
 
 if TYPE_CHECKING:
@@ -34,10 +35,13 @@ def show_health(client: "Client", as_json: bool) -> None:
 @pass_client
 def show_convergence(client: "Client", grid: str, case_id: str | None, as_json: bool) -> None:
     """Show the iterations so far of the running case of GRID, or those of its last case."""
+    from tdopf.api.freshness import get_freshness
+
     progress = client.get_progress(grid, case_id)
     if as_json:
         print_json(progress)
         return
+    print_freshness(get_freshness(progress))
     click.echo(f"{progress.case_id}: {progress.phase}")
     rows = []
     for record in progress.iterations:

@@ -9,9 +9,8 @@ import click
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
-from tdopf.cli.summaries import print_summary
+from tdopf.cli.summaries import describe_staleness, print_freshness, print_json_with_freshness, print_summary
 from tdopf.cli.terminal import print_fields, print_table, show_progress
-from tdopf.model.forecast_time import format_revision
 
 if TYPE_CHECKING:
     from tdopf.api.result import Result
@@ -33,16 +32,15 @@ _output_option = click.option(
 def show_latest(client: "Client", grid: str, output_directory: Path | None, follow: bool, as_json: bool) -> None:
     """Show the newest published result of GRID, and whether it is stale."""
     from tdopf.api.errors import ExpiredError, UnavailableError
+    from tdopf.api.freshness import get_freshness
 
     def show_summary(latest: "LatestSummary") -> None:
-        if output_directory and latest.forecast_time:
-            _download_result(
-                client.get_result(grid, format_revision(latest.forecast_time, latest.revision)), output_directory
-            )
+        if output_directory:
+            _download_result(client.get_result(grid, latest), output_directory)
         if as_json:
             print_json(latest, indent=-1 if follow else 2)
         else:
-            stale = f"yes: {latest.stale_reason}" if latest.stale else "no"
+            stale = describe_staleness(get_freshness(latest))
             print_summary(latest, revision=latest.revision or None, stale=stale, files=output_directory)
 
     if not follow:
@@ -77,9 +75,9 @@ def show_result(client: "Client", grid: str, time: str, output_directory: Path |
     if output_directory:
         _download_result(result, output_directory)
     if as_json:
-        print_json(result.summary)
+        print_json_with_freshness(result.summary, result.freshness)
     else:
-        print_summary(result.summary, files=output_directory)
+        print_summary(result.summary, stale=describe_staleness(result.freshness), files=output_directory)
 
 
 @click.command("feeder")
@@ -95,9 +93,10 @@ def show_feeder(client: "Client", grid: str, feeder: str, time: str, voltages: b
         print_json(result.get_voltage_profile(feeder) if voltages else result.get_feeder_setpoints(feeder))
     elif voltages:
         rows = [[node.node, node.depth, node.vm_pu, node.va_deg] for node in result.get_voltage_profile(feeder).nodes]
+        print_freshness(result.freshness)
         print_table(["Node", "Depth", "Voltage (pu)", "Angle (deg)"], rows)
     else:
-        _print_setpoints(result.get_feeder_setpoints(feeder), result.case.case_id)
+        _print_setpoints(result.get_feeder_setpoints(feeder), result)
 
 
 @click.command("limits")
@@ -113,10 +112,12 @@ def show_binding_limits(
     """List the limits that bind in a result of GRID."""
     if feeder and transmission:
         raise click.UsageError("--feeder and --transmission exclude each other")
-    binding = client.get_result(grid, time).list_binding_limits(feeder="" if transmission else feeder, limit=limit)
+    result = client.get_result(grid, time)
+    binding = result.list_binding_limits(feeder="" if transmission else feeder, limit=limit)
     if as_json:
         print_json(binding)
         return
+    print_freshness(result.freshness)
     print_binding_limits(binding.limits)
     click.echo(f"{len(binding.limits)} of {binding.total_count} binding limits")
 
@@ -147,11 +148,12 @@ def _download_result(result: "Result", output_directory: Path) -> None:
         click.echo(f"Warning: {name} is past its retention period and was not downloaded", err=True)
 
 
-def _print_setpoints(setpoints: "FeederSetpoints", case_id: str) -> None:
+def _print_setpoints(setpoints: "FeederSetpoints", result: "Result") -> None:
     print_fields(
         {
             "Feeder": setpoints.feeder,
-            "Case": case_id,
+            "Case": result.case.case_id,
+            "Stale": describe_staleness(result.freshness),
             "Bus": f"{setpoints.bus} at {setpoints.vm_pu:.5f} pu",
             "Draw": f"{setpoints.p_mw:.4f} MW, {setpoints.q_mvar:.4f} Mvar",
         }

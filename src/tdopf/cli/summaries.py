@@ -2,11 +2,30 @@
 
 from typing import TYPE_CHECKING
 
+from tdopf.cli.output import print_json
 from tdopf.cli.terminal import print_fields, print_table
 from tdopf.model.forecast_time import format_time
 
 if TYPE_CHECKING:
+    from tdopf.api.freshness import Freshness
     from tdopf.api.types import Case, Summary
+
+
+def describe_staleness(freshness: "Freshness | None") -> str | None:
+    if freshness is None:
+        return None
+    return f"yes: {freshness.stale_reason}" if freshness.stale else "no"
+
+
+def print_freshness(freshness: "Freshness | None") -> None:
+    if freshness:
+        print_fields({"Latest case": freshness.case_id, "Stale": describe_staleness(freshness)})
+
+
+def print_json_with_freshness(value: object, freshness: "Freshness | None") -> None:
+    import msgspec
+
+    print_json(msgspec.to_builtins(value) | msgspec.to_builtins(freshness or {}))
 
 
 def _describe_degradation(summary: "Summary") -> str | None:
@@ -38,12 +57,15 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
 
 
 def print_case(case: "Case") -> None:
+    from tdopf.api.freshness import get_freshness
+
     print_fields(
         {
             "Grid": case.grid,
             "Case": case.case_id,
             "Replay of": case.replay_of,
             "Status": case.status,
+            "Stale": describe_staleness(get_freshness(case)),
             "Reason": case.reason,
             "Violated limits": f"{case.violation_count:,}; see `tdopf export violations`"
             if case.violation_count

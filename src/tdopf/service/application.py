@@ -10,6 +10,7 @@ from typing import Any
 
 from aiohttp import web
 
+from tdopf.api.freshness import add_freshness
 from tdopf.api.types import EXPECTED_CASE_HEADER, JSON_MEDIA_TYPE
 from tdopf.cluster.catalog.errors import CatalogError, NotFoundError
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
@@ -29,6 +30,7 @@ from tdopf.service.handlers import (
     results,
     tokens,
 )
+from tdopf.service.latest import get_request_freshness, resolve_latest
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -133,7 +135,7 @@ class _Dispatcher:
     async def _serve_read(self, route: Route, request: web.Request) -> web.StreamResponse:
         """The token may be revoked while a request waits. A response that is streamed checks it for each chunk."""
         try:
-            response = await self._call_handler(route, await route.parse_arguments(request))
+            response = await self._call_handler(route, request, await route.parse_arguments(request))
         except CatalogError:  # Its message describes the present state too.
             await reauthorize_request(needs_new_evidence=True)
             raise
@@ -161,13 +163,26 @@ class _Dispatcher:
         with fence_writes(fence.run_transaction):
             if overwrites and not route.request_media_types:  # An upload records itself once it is known to be valid.
                 await record_write(gateway.context.etcd)
-            return await self._call_handler(route, arguments)
+            return await self._call_handler(route, request, arguments)
 
-    async def _call_handler(self, route: Route, arguments: dict[str, Any]) -> web.StreamResponse:
-        reply = await route.handler(self._gateway, **arguments)
+    async def _call_handler(self, route: Route, request: web.Request, arguments: dict[str, Any]) -> web.StreamResponse:
+        if route.names_latest(arguments):
+            reply = await self._call_with_latest(route, request, arguments)
+        else:
+            reply = await route.handler(self._gateway, **arguments)
         if isinstance(reply, web.StreamResponse):
             return reply
         return web.Response(status=route.status) if reply is None else create_json_response(reply, route.status)
+
+    async def _call_with_latest(self, route: Route, request: web.Request, arguments: dict[str, Any]) -> object:
+        """A request that was held states the staleness at its end, and follows a newer result."""
+        read_latest = partial(resolve_latest, self._gateway.catalog, request, arguments["grid"])
+        end_time, latest = time.monotonic() + arguments.get("wait", 0.0), await read_latest()
+        while True:
+            reply, case = await route.handler(self._gateway, **arguments), latest.case
+            if not arguments.get("wait") or (latest := await read_latest()).case.accepted_at == case.accepted_at:
+                return add_freshness(reply, get_request_freshness(request))
+            arguments["wait"] = max(end_time - time.monotonic(), 0.0)
 
 
 def _create_error_response(error: Exception) -> web.Response:
@@ -192,6 +207,8 @@ async def _convert_errors(
 
 async def _add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(_COMMON_HEADERS)
+    if freshness := get_request_freshness(request):
+        response.headers.update(freshness.format_headers() | {"Cache-Control": "no-store"})
 
 
 _build_document = cache(partial(build_openapi_document, ROUTES))

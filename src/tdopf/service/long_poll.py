@@ -12,6 +12,7 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
+from tdopf.service.latest import RESOLVED_LATEST
 from tdopf.service.limits import Quota
 from tdopf.service.scheduler import RequestScheduler
 
@@ -40,13 +41,16 @@ class LongPolls:
     ) -> T:
         """Return the first value for which ``is_expected`` holds, or the value when ``timeout_seconds`` pass.
 
-        Requests with equal paths must have equivalent ``read_value`` functions. The etcd watch only triggers a read:
-        every returned value comes from a linearizable one that started during the request.
+        Requests with equal paths and the same resolved ``latest`` must have equivalent ``read_value`` functions. The
+        etcd watch only triggers a read: every returned value comes from a linearizable one that started during the
+        request.
         """
         if not timeout_seconds:
             return await read_value()
         expiry, level = time.monotonic() + timeout_seconds, REQUEST_ACCESS.get()
         self._quotas[level].check_available()
+        latest = RESOLVED_LATEST.get()
+        path = f"{request.path} {latest.case.accepted_at}" if latest else request.path
         while True:
             change_count = self._catalog.get_change_count(grid)
             value = await read_value()
@@ -55,7 +59,7 @@ class LongPolls:
             if change_count != self._catalog.get_change_count(grid):
                 continue
             with self._quotas[level].reserve():
-                waiters = self._get_waiters(grid, request.path, read_value)
+                waiters = self._get_waiters(grid, path, read_value)
                 waiter = asyncio.get_running_loop().create_future()
                 waiters[waiter] = lambda value: is_expected(value) or request.transport is None
                 try:

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from tdopf.api import freshness
 from tdopf.api.types import JSON_MEDIA_TYPE, ErrorReply
 from tdopf.service.access import Access
 from tdopf.service.routing import Parameter, Route
@@ -29,6 +30,15 @@ _STATUS_DESCRIPTIONS = {
     422: "A parameter or the body is invalid.",
     429: "A rate or concurrency limit is reached.",
     503: "This gateway cannot reach a majority of etcd members or storage nodes. Try another gateway.",
+}
+_FRESHNESS_HEADERS = {
+    name: {"description": f"Only if the request named `latest`: {description}", "schema": {"type": "string"}}
+    for name, description in {
+        freshness.FORECAST_TIME_HEADER: "its forecast time.",
+        freshness.REVISION_HEADER: "its revision.",
+        freshness.STALE_HEADER: "`true` or `false`.",
+        freshness.STALE_REASON_HEADER: "why it is stale, percent-encoded and truncated.",
+    }.items()
 }
 
 
@@ -55,7 +65,7 @@ def _describe_operation(route: Route, schemas: Document) -> Document:
     success = _describe_content(route.response_type or route.annotations["return"], route.response_media_types, schemas)
     error = _describe_content(ErrorReply, (), schemas)
     contents = {route.status: success} | {status: error if status >= 400 else {} for status in _list_statuses(route)}
-    operation = {
+    operation: Document = {
         "operationId": route.handler.__name__,
         "tags": [route.tag],
         "summary": summary,
@@ -67,6 +77,9 @@ def _describe_operation(route: Route, schemas: Document) -> Document:
             for status, content in contents.items()
         },
     }
+    if route.case_parameter_names or route.path.endswith("/latest"):
+        for status in contents.keys() & {route.status, 304}:
+            operation["responses"][str(status)]["headers"] = _FRESHNESS_HEADERS
     if body := _describe_content(route.annotations.get("body", NoneType), route.request_media_types, schemas):
         operation["requestBody"] = {"required": True, "content": body}
     return operation

@@ -14,8 +14,10 @@ from typing import Any, TypeVar, get_type_hints
 import msgspec
 from aiohttp import web
 
+from tdopf.api.types import LATEST
 from tdopf.model.errors import InputError
 from tdopf.service.access import Access
+from tdopf.service.handlers.parameters import CaseName, PageStart
 from tdopf.service.limits import iterate_body
 
 Handler = Callable[..., Awaitable[Any]]
@@ -56,6 +58,15 @@ class Route:
             for name, parameter in inspect.signature(self.handler).parameters.items()
             if name not in ("gateway", "request", "body")
         )
+
+    @cached_property
+    def case_parameter_names(self) -> tuple[str, ...]:
+        """The parameters that accept ``latest``."""
+        value_types = (CaseName, CaseName | None, PageStart | None)
+        return tuple(each.name for each in self.parameters if each.value_type in value_types)
+
+    def names_latest(self, arguments: dict[str, Any]) -> bool:
+        return any(arguments.get(name) == LATEST for name in self.case_parameter_names)
 
     async def parse_arguments(self, request: web.Request) -> dict[str, Any]:
         """Return the handler's keyword arguments, validated against its annotations."""

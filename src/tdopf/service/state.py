@@ -27,6 +27,7 @@ from tdopf.service.derived_files import DerivedFileCache
 from tdopf.service.health import HealthProbe
 from tdopf.service.import_process import StoredModel
 from tdopf.service.inputs import InputCache
+from tdopf.service.latest import RESOLVED_LATEST
 from tdopf.service.limits import GatewaySettings, Quota
 from tdopf.service.long_poll import LongPolls
 from tdopf.service.metrics import RequestMetrics
@@ -112,7 +113,9 @@ class Gateway:
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""
         if case_name == LATEST:
-            return (await self.catalog.get_latest(grid)).case
+            latest = RESOLVED_LATEST.get()
+            assert latest, "only Route.case_parameter_names accept latest"
+            return latest.case
         return require_expected_case(await self._cases.find_case(grid, parse_case_id(case_name)))
 
     async def resolve_case_id(self, grid: str, case_name: str) -> str:

@@ -7,7 +7,8 @@ import msgspec
 
 from tdopf.api.types import Case, GridInfo, GridPolicy, ModelInfo
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
-from tdopf.cluster.catalog.transitions import get_current_failure
+from tdopf.cluster.catalog.transitions import get_current_failure, get_stale_reason
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 
 T = TypeVar("T")
 
@@ -37,6 +38,7 @@ def describe_grid(grid: GridRecord, study_counts: dict[str, int]) -> GridInfo:
         latest_forecast_time=grid.latest.case.forecast_time if grid.latest else None,
         pending_case_count=len(grid.pending) + study_counts.get(grid.name, 0),
         failed_case_id=failure.case_id if failure else None,
+        stale=bool(get_stale_reason(grid, grid.latest.case, CLUSTER_CLOCK.get_time())) if grid.latest else None,
     )
 
 

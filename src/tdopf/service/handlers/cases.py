@@ -19,7 +19,7 @@ from tdopf.api.types import (
     Case,
     detect_table_media_type,
 )
-from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
+from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, GridDeletedError, NotFoundError
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.cluster.catalog.records import GridId, GridRecord
@@ -32,13 +32,13 @@ from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
 from tdopf.service.access import Access
-from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
+from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, PageStart, RequestId, Wait
 from tdopf.service.leader_validation import ingest_priority_table
 from tdopf.service.limits import iterate_body
 from tdopf.service.outdated_models import check_model_is_current
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
-from tdopf.service.state import Gateway, parse_case_id, require_expected_case
+from tdopf.service.state import Gateway, require_expected_case
 from tdopf.service.views import describe_case
 
 ROUTES = RouteTable("Cases")
@@ -51,7 +51,6 @@ _SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types
 ForecastTime = Annotated[str, Meta(description="The forecast time (RFC 3339).")]
 Revision = Annotated[str, Meta(description="The forecast time (RFC 3339); for a correction, with -r1, -r2 and so on.")]
 TableName = Annotated[str, Meta(max_length=255, description="What error messages call the table.")]
-PageStart = Annotated[str, Meta(description="The last case_id of the previous page.")]
 
 
 @ROUTES.add("PUT", "/v1/grids/{grid}/forecasts/{time}", Access.SUBMIT, **_SUBMISSION)
@@ -258,9 +257,12 @@ async def _resolve_page_start(gateway: Gateway, grid: str, before: str | None, *
 async def _resolve_case(gateway: Gateway, grid_name: str, case_name: str) -> tuple[GridId, str]:
     """Return the grid's ID and the case's ID."""
     grid = (await gateway.catalog.get_grid(grid_name)).id
-    if case_name == LATEST:
-        return grid, (await gateway.catalog.get_latest(grid)).case.case_id
-    return grid, parse_case_id(case_name)
+    case_id = await gateway.resolve_case_id(grid_name, case_name)
+    if case_name == LATEST:  # It was resolved before the grid's ID was.
+        latest = await gateway.find_case(grid_name, LATEST)
+        if (await gateway.catalog.get_case(grid, case_id)).accepted_at != latest.accepted_at:
+            raise GridDeletedError(f"grid {grid_name!r} was deleted during this operation")
+    return grid, case_id
 
 
 async def _check_no_later_revision(gateway: Gateway, grid: GridId, case_id: str) -> None:

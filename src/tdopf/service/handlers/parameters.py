@@ -14,6 +14,7 @@ CaseName = Annotated[
         description="A forecast time (RFC 3339), one with a revision such as -r1, a study ID, or 'latest'.",
     ),
 ]
+PageStart = Annotated[str, Meta(description="The last case_id of the previous page.")]
 FeederName = Annotated[str, Meta(description="The name in feeders.csv, in any letter case.")]
 Deadline = Annotated[float, Meta(gt=0, le=86400, description="Seconds from the arrival of this request.")]
 Wait = Annotated[float, Meta(ge=0, le=600, description="The longest time, in seconds, to hold the request.")]

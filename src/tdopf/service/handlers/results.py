@@ -37,6 +37,7 @@ from tdopf.formats.result.violations import encode_violations
 from tdopf.local import export
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
+from tdopf.service.latest import record_freshness
 from tdopf.service.responses import create_json_response, send_file, write_body
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
@@ -73,11 +74,7 @@ async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wai
     latest = await gateway.long_polls.poll_until(request, grid, read_latest, is_new, wait)
     if isinstance(latest, NotFoundError):
         raise latest
-    state = {
-        "stale": latest.stale_reason is not None,
-        "stale_reason": latest.stale_reason,
-        "revision": latest.case.revision,
-    }
+    state = msgspec.to_builtins(record_freshness(request, latest))
     response = create_json_response(latest.manifest.summary | state) if is_new(latest) else web.Response(status=304)
     response.headers["ETag"] = f'"{_format_etag(latest)}"'
     return response

@@ -50,7 +50,7 @@ function renderPanels(state) {
   renderIfChanged(renderContingencies, state.screening);
   renderIfChanged(renderBranches, state.branches);
   renderIfChanged(renderViolations, state.failedCase, state.failureViolations, state.latest, state.resultViolations);
-  renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints);
+  renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints, state.latest);
   renderIfChanged(renderCases, state.cases);
   renderIfChanged(renderConvergence, state.progress, state.progressCase);
   renderIfChanged(renderLatency, state.forecasts);

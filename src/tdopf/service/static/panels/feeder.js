@@ -2,7 +2,7 @@
 
 import { drawChart } from "../chart.js";
 import { setOptions, setPlaceholder } from "../elements.js";
-import { formatNumber, joinNotes } from "../format.js";
+import { formatCaseId, formatNumber, joinNotes } from "../format.js";
 
 const describeNode = (node) => `${formatNumber(node.vm_pu, 4)} pu at ${node.node}`;
 const describeBand = (node) => [node.voltage_min_pu, node.voltage_max_pu].map((bound) => formatNumber(bound, 3) ?? "∞").join(" to ");
@@ -17,7 +17,7 @@ function describeFeeder(nodes, { p_mw, q_mvar, bus, devices }) {
   );
 }
 
-export function renderVoltageProfile(feeders, feeder, requestedName, profile, setpoints) {
+export function renderVoltageProfile(feeders, feeder, requestedName, profile, setpoints, latest) {
   setOptions("feeder", feeders, feeder, "Choose a feeder");
   if (!feeder) {
     const message = requestedName === null ? "This grid has no feeders." : `There is no feeder named "${requestedName}".`;
@@ -33,7 +33,8 @@ export function renderVoltageProfile(feeders, feeder, requestedName, profile, se
   // Each voltage level can have its own band.
   const bounds = new Set(nodes.flatMap((node) => [node.voltage_min_pu, node.voltage_max_pu]).filter(Boolean));
   const limits = [...bounds].map((bound) => ({ name: "Limits", color: "neutral", style: "dashed", points: [[0, bound]] }));
-  drawChart("profile", describeFeeder(nodes, setpoints), [...limits, ...series], {
+  const staleNote = latest?.stale && `Stale: the result for ${formatCaseId(latest.forecast_time)}`;
+  drawChart("profile", joinNotes(staleNote, describeFeeder(nodes, setpoints)), [...limits, ...series], {
     xLabel: "branches from the source", formatY: (value) => value.toFixed(2),
   });
 }

@@ -1,0 +1,30 @@
+"""Resolves the case name ``latest``, once for each request and before its handler, so that every reply can flag it."""
+
+from contextvars import ContextVar
+
+from aiohttp import web
+
+from tdopf.api.freshness import Freshness
+from tdopf.cluster.catalog.catalog import Catalog, Latest
+
+# None unless one of the current request's ``Route.case_parameter_names`` is ``latest``.
+RESOLVED_LATEST: ContextVar[Latest | None] = ContextVar("resolved_latest", default=None)
+
+_FRESHNESS_KEY = "tdopf.freshness"
+
+
+async def resolve_latest(catalog: Catalog, request: web.Request, grid: str) -> Latest:
+    RESOLVED_LATEST.set(latest := await catalog.get_latest(grid))
+    record_freshness(request, latest)
+    return latest
+
+
+def record_freshness(request: web.Request, latest: Latest) -> Freshness:
+    """Make every response to ``request`` state the time and staleness of ``latest``."""
+    case, reason = latest.case, latest.stale_reason
+    request[_FRESHNESS_KEY] = freshness = Freshness(case.forecast_time, case.revision, reason is not None, reason)
+    return freshness
+
+
+def get_request_freshness(request: web.Request) -> Freshness | None:
+    return request.get(_FRESHNESS_KEY)
