@@ -72,7 +72,7 @@ class RatedCurrents:
     max_amps: FloatArray  # Before ampacity_scale.
     winding: IndexArray  # From 1; 0 if the element is not a transformer.
     is_default: BoolArray  # The model states no rating, so max_amps is the engine's default.
-    is_coil: BoolArray  # The current inside a delta winding, as opposed to that of a terminal.
+    is_coil: BoolArray  # Not a terminal's current, but that inside a delta winding or of a line's Kron-reduced neutral.
 
 
 @dataclass(frozen=True, slots=True)
@@ -206,6 +206,8 @@ class Circuit:
     source_angle_deg: float = 0.0
     singular_capacitor_names: tuple[str, ...] = ()  # Ungrounded banks that the model solves without a closed step.
     held_capacitor_states: tuple[tuple[str, tuple[int, ...]], ...] = ()  # Of each under a disabled CapControl.
+    # The model has a fuse, recloser or relay, and the import let none trip. False in a model before version 5.
+    disables_protection: bool = False
 
 
 def compute_base_ratios(circuit: Circuit) -> FloatArray:

@@ -65,4 +65,6 @@ def _describe_model_rating(circuit: Circuit, rating_index: int) -> str:
         default = "; the model states no NormHkVA, so it is the engine's default of 110% of kVA"
         part = "each coil of delta winding" if rated.is_coil[index] else "winding"
         return f"NormHkVA rates {part} {winding} at {amps:.5g} A" + default * bool(is_default)
+    if index >= 0 and rated.is_coil[index]:
+        return f"normamps of its Kron-reduced neutral wire is {amps:.5g} A"
     return f"normamps is {amps:.5g} A" + ", which is the engine's default, not a rating in the model" * bool(is_default)

@@ -109,7 +109,7 @@ def test_random_devices_deliver_the_published_setpoints_from_night_to_noon(tmp_p
         ("PVSystem.x pmpp=500 kva=500\nOpen PVSystem.x 1", (0, 0), (0, 0)),
         ("Storage.x kwrated=100 %stored=0\nOpen Storage.x 1", (0, 0), (0, 0)),
         ("Generator.x kw=500\nOpen Generator.x 1", (0, 0), (0, 0)),
-        ("Generator.x kw=500\nNew Fuse.f generator.x ratedcurrent=1", (0, 0), (0, 0)),
+        ("Generator.x kw=500\nNew Fuse.f generator.x state=[open open open]", (0, 0), (0, 0)),
         ("Generator.x kw=500 kvar=5\nNew Fuse.f generator.x ratedcurrent=900\nSolve", (0, 500), (-10, 10)),
         ("PVSystem.x pmpp=500 kva=500 irradiance=0.15", (0, 0), (-500, 500)),
         ("PVSystem.x pmpp=500 kva=500 irradiance=0.15 %cutin=20 %cutout=10", (0, 0), (-500, 500)),

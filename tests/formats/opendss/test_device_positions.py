@@ -58,7 +58,7 @@ def test_tap_that_the_solver_cannot_represent_stays_between_positions(tmp_path):
         f"{FUSE} ratedcurrent=100 state=[open open open]",
         f"CapControl.c.onsetting=135\n{FUSE} ratedcurrent=100 state=[open open open]",
         f"Capacitor.c.states=[0]\n{FUSE} ratedcurrent=100 state=[open open open]",
-        f"{FUSE} ratedcurrent=5\nSolve",
+        "New SwtControl.s switchedobj=capacitor.c action=open delay=0\nSolve",
         "New SwtControl.s switchedobj=capacitor.c state=open lock=yes",
         "New Recloser.r monitoredobj=capacitor.c phasetrip=900 groundtrip=900 state=open",
         "Open Capacitor.c 2",

@@ -88,14 +88,3 @@ def test_back_fed_delta_load_is_infeasible(tmp_path):
     commands = "New Line.tap bus1=a bus2=b length=0.5\nNew Load.d bus1=b conn=delta kv=12.47 kw=30\nOpen Line.tap 1 2"
     with pytest.raises(InfeasibleError):
         SolvedModel(tmp_path, commands, voltage_min_pu=0.9, voltage_max_pu=1.1)
-
-
-@mark_open("the import drops Select, which sets the active terminal")
-def test_open_without_a_terminal_opens_the_selected_one(tmp_path):
-    commands = (
-        "New Transformer.u windings=3 buses=[a e f] kvs=[12.47 4.16 4.16] kvas=[900 900 900]\n"
-        "New Load.e bus1=e kv=4.16 kw=300\nNew Load.f bus1=f kv=4.16 kw=200\n"
-        "Set VoltageBases=[12.47 4.16]\nCalcVoltageBases\nSelect Transformer.u 2\nOpen Transformer.u"
-    )
-    expected = import_in_process(write_model(tmp_path, f"{commands} 2")).circuit.loads.name.tolist()
-    assert import_in_process(write_model(tmp_path, commands)).circuit.loads.name.tolist() == expected

@@ -217,7 +217,7 @@ def test_random_script_is_refused_or_free_of_file_references(engine, tmp_path_fa
         commands, data_files = script.commands, script.data_files
     for command in commands:
         (_, verb), *parameters = parse_with_engine(engine, command)
-        assert verb.lower() in allow_list.FORWARDED_COMMANDS | {"new", "edit", "batchedit", "set", "solve"}
+        assert verb.lower() in allow_list.FORWARDED_COMMANDS | {"new", "edit", "batchedit", "select", "set", "solve"}
         for name, value in parameters[1:]:
             assert name not in allow_list.LIBRARY_PROPERTIES
             if name in allow_list.FILE_PROPERTIES or "=" in value:

@@ -102,16 +102,3 @@ def test_series_winding_is_refused_only_at_a_tap_of_zero(tmp_path):
 def test_unsupported_state_is_refused_by_name(tmp_path, commands, message):
     with pytest.raises(InputError, match=message):
         import_in_process(write_model(tmp_path, ELEMENTS + commands))
-
-
-@pytest.mark.parametrize(
-    ("definition", "expected"),
-    [
-        ("Fuse.f line.main", "fuse.f (RatedCurrent=1 A)"),
-        ("Recloser.r line.main phasetrip=1 shots=1", "recloser.r"),
-        ("Relay.r line.main phasetrip=1 phasecurve=definite shots=1", "relay.r"),
-    ],
-)
-def test_tripped_protection_is_named(tmp_path, definition, expected):
-    warnings = import_in_process(write_model(tmp_path, f"New {definition}")).warnings
-    assert warnings[0] == f"1 protective devices are open after the engine's first solution: {expected}"

@@ -23,8 +23,14 @@ IGNORED_COMMANDS = frozenset(
     "yearlycurves ysc zsc zsc012 zsc10 zscrefresh".split()
 )
 
+# The ignored commands that change no element's active terminal; see terminals.py.
+INERT_COMMANDS = frozenset(
+    "about addbusmarker alignfile buscoords classes clearbusmarkers closedi comhelp fileedit formedit get giscoords "
+    "help latlongcoords next panel quit rotate setbusxy top userclasses wait".split()
+)
+
 # The script reader interprets these options itself.
-_INTERPRETED_OPTIONS = frozenset({"class", "datapath", "element", "object", "seasonrating", "type"})
+_INTERPRETED_OPTIONS = frozenset({"class", "datapath", "element", "object", "seasonrating", "terminal", "type"})
 FORWARDED_OPTIONS = frozenset(OPTIONS) - frozenset(list_names(OPTIONS, Treatment.NO_EFFECT)) - _INTERPRETED_OPTIONS
 
 # No property of these classes names a file or a library.
@@ -57,8 +63,9 @@ PLAIN_CONTINUATION = re.compile(rf"~ [ \t]++ {_PASSIVE_PROPERTIES} {_COMMENT}", 
 # A snapshot does not need their data files, unless a load shape sets UseActual or is a CapControl's ControlSignal.
 SHAPE_CLASSES = frozenset({"loadshape", "tshape", "priceshape", "growthshape", "spectrum"})
 
-# The Action property of any other class writes files, except for a load shape's Normalize.
-SWITCH_CLASSES = frozenset({"fuse", "recloser", "relay", "swtcontrol"})
+PROTECTION_CLASSES = ("fuse", "recloser", "relay")
+# The Action property of any other class writes files, except for a load shape's Normalize and a meter's Allocate.
+SWITCH_CLASSES = frozenset({*PROTECTION_CLASSES, "swtcontrol"})
 
 FILE_PROPERTIES = frozenset({"csvfile", "sngfile", "dblfile", "pqcsvfile"})
 LIBRARY_PROPERTIES = frozenset({"usermodel", "shaftmodel", "dynadll"})

@@ -47,8 +47,17 @@ def keep_stray_admittances(primitives: Primitives, node_map: NodeMap, is_sensiti
     )
 
 
+def _find_uniform_ratings(primitives: Primitives, is_series: BoolArray) -> BoolArray:
+    """Mark the elements whose series conductors share one rating, and that have no other."""
+    element, max_amps = primitives.element[is_series], primitives.ratings.max_amps[is_series]
+    is_uniform = np.ones(len(primitives.name), np.bool_)
+    is_uniform[element[1:][(element[1:] == element[:-1]) & (max_amps[1:] != max_amps[:-1])]] = False
+    is_uniform[primitives.element[primitives.neutrals.conductor]] = False
+    return is_uniform
+
+
 def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolArray]:
-    """Return the pi sections whose conductors all join two nodes, and the mask of those elements."""
+    """Return the pi sections whose conductors all join two nodes and have one rating, and the mask of those."""
     nodes, node, element = node_map.nodes, node_map.index[primitives.node], primitives.element
     base_kv = nodes.base_kv[node]
     terminal_size = (primitives.conductor_count // 2)[element]
@@ -61,6 +70,7 @@ def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolA
     count = np.bincount(element[is_series & is_from], minlength=len(primitives.name))
     is_selected = primitives.is_pi_section & (count > 0)
     is_selected[element[~is_series & ~is_absent]] = False
+    is_selected &= _find_uniform_ratings(primitives, is_series)
     count = count[is_selected]
     is_series &= is_selected[element]
     is_from, is_to = is_series & is_from, is_series & ~is_from
@@ -123,19 +133,20 @@ def _build_rated_currents(
     node_count: IntegerArray,
     position: IntegerArray,
 ) -> RatedCurrents:
-    """Return each kept element's rated conductors, then its rated coils.
+    """Return each kept element's rated conductors, then its rated coils and reduced neutrals.
 
     ``position`` is the index of each conductor's node among the ``node_count`` nodes of its element, or ``GROUND``.
     """
     ratings, coils, conductor_count = primitives.ratings, primitives.coils, len(primitives.element)
-    is_rated_coil = np.isfinite(coils.max_amps)
-    # The candidates are all conductors, then the rated coils. A coil belongs to the winding of its first conductor.
-    conductor = np.append(np.arange(conductor_count), coils.conductor[is_rated_coil, 0])
-    element, max_amps = primitives.element[conductor], np.append(ratings.max_amps, coils.max_amps[is_rated_coil])
-    coil, coil_column = expand_counts(primitives.conductor_count[element[conductor_count:]])
-    coil_row = conductor_count + coil
-    row = np.append(primitives.row, coil_row)
-    column = np.append(primitives.column, compute_offsets(primitives.conductor_count)[element[coil_row]] + coil_column)
+    is_rated_coil, neutrals = np.isfinite(coils.max_amps), primitives.neutrals
+    # The candidates are all conductors, then the inner currents. A coil belongs to the winding of its first conductor.
+    conductor = np.append(np.arange(conductor_count), np.append(coils.conductor[is_rated_coil, 0], neutrals.conductor))
+    element = primitives.element[conductor]
+    max_amps = np.concatenate([ratings.max_amps, coils.max_amps[is_rated_coil], neutrals.max_amps])
+    inner, inner_column = expand_counts(primitives.conductor_count[element[conductor_count:]])
+    inner_row = conductor_count + inner
+    inner_column += compute_offsets(primitives.conductor_count)[element[inner_row]]
+    row, column = np.append(primitives.row, inner_row), np.append(primitives.column, inner_column)
 
     is_rated = np.isfinite(max_amps) & np.isin(element, kept_elements)
     rated = np.flatnonzero(is_rated)[np.argsort(element[is_rated], kind="stable")]
@@ -145,7 +156,7 @@ def _build_rated_currents(
     row_offset[rated] = offset[:-1]
     is_entry = is_rated[row] & (position[column] != GROUND)
     row, column = row[is_entry], column[is_entry]
-    siemens = np.append(primitives.siemens, primitives.coil_siemens)[is_entry]
+    siemens = np.concatenate([primitives.siemens, primitives.coil_siemens, neutrals.siemens])[is_entry]
     admittance = np.zeros(offset[-1], np.complex128)
     np.add.at(admittance, row_offset[row] + position[column], 1000 * base_kv[column] * siemens)
     return RatedCurrents(

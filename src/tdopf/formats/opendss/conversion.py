@@ -21,6 +21,7 @@ from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, list_grounding_ports, read_loads, split_energised
 from tdopf.formats.opendss.no_load import compute_no_load_volts
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
+from tdopf.formats.opendss.protection import has_protection
 from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_problem, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
@@ -92,7 +93,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     capacitor_names = engine.singular_capacitor_names | {name for name, _ in held_capacitor_states}
     open_load_states = list_open_load_states(injections[0], status.open_names)
     has_open_loads = open_load_states or engine.open_load_names
-    needs_switch_states = has_open_loads or capacitor_names or not script.ends_in_snapshot_mode
+    disables_protection = has_protection(engine)
+    needs_switch_states = has_open_loads or capacitor_names or disables_protection or not script.ends_in_snapshot_mode
     switch_states = read_switch_states(engine, capacitor_names) + open_load_states if needs_switch_states else ()
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives(
@@ -131,9 +133,9 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     warnings += port_warnings
     is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)
     limits = node_data.geometry.select_limits(ports, is_open_phase)
-    all_nodes = np.arange(len(voltage_pu))
+    all_nodes, used_ports = np.arange(len(voltage_pu)), np.vstack([limits.port, load_data.loads.port, ders.port])
     is_floating = find_floating_ports(node_data.floating_mode_kv, list_ground_ports(all_nodes))
-    is_unused = ~np.isin(all_nodes, np.vstack([limits.port, load_data.loads.port, ders.port]))
+    is_unused = ~np.isin(all_nodes, used_ports)
     is_unsupplied = np.abs(node_data.no_load_pu) < MIN_PHASE_VOLTAGE_PU
     primitives = keep_stray_admittances(primitives, node_map, is_floating & (is_unused | is_unsupplied))
     primitives = eliminate_star_points(primitives, node_map)
@@ -153,6 +155,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
         source_angle_deg,
         tuple(sorted(engine.singular_capacitor_names)),
         held_capacitor_states,
+        disables_protection,
     )
     conditions = _create_conditions(circuit, load_data)
 
@@ -160,7 +163,10 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     source_pu = float(source.get_floats("pu")[0])
     solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
     unconnected = np.flatnonzero(is_floating & is_unused).tolist()  # Rounding error can move their voltage.
-    if problem := find_power_flow_problem(circuit, conditions, solution, source_pu, status.has_converged, unconnected):
+    free_mode_kv = (node_data.compute_mode(used_ports) if is_floating.any() else node_data.floating_mode_kv)[:-1]
+    if problem := find_power_flow_problem(
+        circuit, conditions, solution, source_pu, status.has_converged, unconnected, free_mode_kv
+    ):
         raise InputError(problem, *warnings)
     return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, warnings)
 

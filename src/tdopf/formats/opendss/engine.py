@@ -1,8 +1,9 @@
 """Access to the OpenDSS engine through its C interface, which reads a property of a whole class in one call."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import compress
 from typing import Any, Self
 
@@ -16,6 +17,8 @@ Handle = Any  # A pointer to an engine object, valid until the engine is closed.
 
 WYE_CONNECTION, DELTA_CONNECTION = 0, 1  # Values of the properties "conn" and "conns".
 _WHOLE_MATRIX = 2
+_CONTROLS_OFF = -1
+_LENGTH_UNITS = ("none", "mi", "kft", "km", "m", "ft", "in", "cm", "mm")
 _DTYPES = {"double": np.float64, "int32_t": np.int32}
 
 
@@ -124,6 +127,15 @@ class Batch:
         index = self._get_property_index(name)
         return [lib.Obj_GetObject(handle, index) for handle in self.handles]
 
+    def get_reference_arrays(self, name: str) -> list[tuple[Handle, ...]]:
+        index, arrays = self._get_property_index(name), []
+        pointer, dimensions = ffi.new("void***"), ffi.new("int32_t[4]")
+        for handle in self.handles:
+            lib.Obj_GetObjectArray(pointer, dimensions, handle, index)
+            arrays.append(tuple(pointer[0][item] for item in range(dimensions[0])))
+        lib.DSS_Dispose_PPointer(pointer)
+        return arrays
+
     def get_edit_order(self, name: str) -> IndexArray:
         """Return the position of property ``name`` among each object's edits, from 1; 0 if it was never set."""
         index = self._get_property_index(name)
@@ -150,6 +162,10 @@ class Batch:
 def is_terminal_open(element: Handle, terminal: int, conductor: int = 0) -> bool:
     """Return whether ``conductor``, or by default any, is open at ``terminal``. Both count from 1."""
     return bool(lib.Alt_CE_IsOpen(element, terminal, conductor))
+
+
+def get_terminal_count(element: Handle) -> int:
+    return lib.Alt_CE_Get_NumTerminals(element)
 
 
 class Engine:
@@ -182,6 +198,13 @@ class Engine:
     def _read_floats(self, function: Callable[..., None]) -> FloatArray:
         return _read_array("double", lambda pointer, dimensions: function(self.context, pointer, dimensions))
 
+    def _read_strings(self, function: Callable[..., None]) -> list[str]:
+        pointer, dimensions = ffi.new("char***"), ffi.new("int32_t[4]")
+        function(self.context, pointer, dimensions)
+        texts = [_decode_string(text).lower() for text in ffi.unpack(pointer[0], dimensions[0])]
+        lib.DSS_Dispose_PPAnsiChar(pointer, dimensions[1])
+        return texts
+
     def run_command(self, command: str) -> None:
         lib.ctx_Text_Set_Command(self.context, command.encode())
         self._check_error()
@@ -197,6 +220,52 @@ class Engine:
 
     def has_circuit(self) -> bool:
         return lib.ctx_DSS_Get_NumCircuits(self.context) > 0
+
+    def has_active_controls(self) -> bool:
+        return lib.ctx_Solution_Get_ControlMode(self.context) != _CONTROLS_OFF
+
+    def set_enabled(self, batch: Batch, is_enabled: bool) -> None:
+        """Unlike an edit, this does not recompute the elements."""
+        for handle in batch.handles:
+            lib.Obj_Activate(handle, True)
+            lib.ctx_CktElement_Set_Enabled(self.context, is_enabled)
+        self._check_error()
+
+    def sample_switch_states(self, devices: Batch) -> None:
+        """Set the ``State`` of each fuse, recloser or relay to that of its switched terminal, as reading it does."""
+        for handle in devices.handles:
+            lib.Obj_Activate(handle, True)
+            if devices.class_name == "fuse":
+                self._read_strings(lib.ctx_Fuses_Get_State)
+            else:
+                (lib.ctx_Relays_Get_State if devices.class_name == "relay" else lib.ctx_Reclosers_Get_State)(
+                    self.context
+                )
+        self._check_error()
+
+    def find_element(self, name: str) -> Handle | None:
+        """Return the circuit element with a name such as ``line.a``."""
+        class_name, _, object_name = name.partition(".")
+        schema = get_schema()
+        if "enabled" not in schema.properties.get(class_name.lower(), ()):
+            return None
+        return lib.Obj_GetHandleByName(self.context, schema.class_index[class_name.lower()], object_name.encode())
+
+    def get_wire_positions(self, geometry: Handle) -> list[tuple[float, float, str]]:
+        """Return the ``x``, ``h`` and ``units`` of each wire of a line geometry."""
+        lib.Obj_Activate(geometry, True)
+        x, h = map(self._read_floats, (lib.ctx_LineGeometries_Get_Xcoords, lib.ctx_LineGeometries_Get_Ycoords))
+        units = _read_array("int32_t", partial(lib.ctx_LineGeometries_Get_Units, self.context))
+        return list(zip(x.tolist(), h.tolist(), (_LENGTH_UNITS[max(unit, 0)] for unit in units), strict=True))
+
+    def compute_geometry_impedance(self, name: str, earth_ohm_m: float) -> ComplexArray:
+        """Return the series impedance matrix of one unit of length of the line geometry ``name``."""
+        lib.ctx_LineGeometries_Set_Name(self.context, name.partition(".")[2].encode())
+        lib.ctx_LineGeometries_Set_RhoEarth(self.context, earth_ohm_m)
+        arguments = (self.get_frequency(), 1.0, 0)
+        values = self._read_floats(lambda *result: lib.ctx_LineGeometries_Get_Zmatrix(*result, *arguments))
+        self._check_error()
+        return values.view(np.complex128).reshape(math.isqrt(len(values) // 2), -1)
 
     def has_converged(self) -> bool:
         return bool(lib.ctx_Solution_Get_Converged(self.context))
@@ -223,24 +292,22 @@ class Engine:
         """Return the number of objects of a class, with the disabled ones."""
         return lib.Obj_GetCount(self.context, get_schema().class_index[class_name])
 
-    def get_batch(self, class_name: str, *, is_enabled: bool = True) -> Batch:
-        """Return the enabled objects of a class or, without ``is_enabled``, the disabled ones."""
+    def get_batch(self, class_name: str, *, is_enabled: bool | None = True) -> Batch:
+        """Return the enabled objects of a class, the disabled ones, or all if ``is_enabled`` is None."""
         schema = get_schema()
         count = self.get_object_count(class_name)
         if count == 0:
             return Batch(class_name, [])
         handles = ffi.unpack(lib.Obj_GetListPointer(self.context, schema.class_index[class_name]), count)
         batch = Batch(class_name, handles)
+        if is_enabled is None:
+            return batch
         if "enabled" in schema.properties[class_name]:
             return batch.select_objects((batch.get_integers("enabled") != 0) == is_enabled)
         return batch if is_enabled else Batch(class_name, [])
 
     def get_node_names(self) -> list[str]:
-        pointer, dimensions = ffi.new("char***"), ffi.new("int32_t[4]")
-        lib.ctx_Circuit_Get_YNodeOrder(self.context, pointer, dimensions)
-        names = [_decode_string(name).lower() for name in ffi.unpack(pointer[0], dimensions[0])]
-        lib.DSS_Dispose_PPAnsiChar(pointer, dimensions[1])
-        return names
+        return self._read_strings(lib.ctx_Circuit_Get_YNodeOrder)
 
     def get_node_voltages(self) -> ComplexArray:
         """Return volts to ground, in the order of ``get_node_names``."""

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from tdopf.formats.opendss.allow_list import PROTECTION_CLASSES
 from tdopf.formats.opendss.neutral_export import format_neutral_commands
 from tdopf.formats.opendss.script import locate_model, read_script
 from tdopf.formats.opendss.setpoints import (
@@ -93,12 +94,14 @@ def _format_script(
 
 
 def _format_imported_state(circuit: Circuit) -> Iterator[str]:
-    """Let switches and protection act as in the import: at the model's device settings, then at the imported ones.
+    """Let the switches act as in the import: at the model's device settings, then at the imported ones.
 
     The other controls are disabled first, because the engine aborts a script in which they do not settle.
     """
     if not circuit.ends_in_snapshot_mode:
         yield "set mode=snapshot"  # Not for every model, because it also resets switches and protection.
+    if circuit.disables_protection:  # ``switch_states`` reverses the trips of the model's own solutions.
+        yield from (f"disable {class_name}.*" for class_name in PROTECTION_CLASSES)
     open_load_names = {name.decode() for name in circuit.loads.name[circuit.loads.is_open]}  # See open_loads.py.
     load_switches = [switch for switch in circuit.switch_states if switch.element.startswith("load.")]
     open_load_names.update(switch.element for switch in load_switches if switch.open_phases)  # Also de-energised ones.

@@ -18,7 +18,8 @@ def list_closed_generators(engine: Engine, script: Script) -> tuple[str, ...]:
     """Return the generators on which a command or a switching device may have closed a conductor."""
     generators = engine.get_batch("generator")
     if generators and not any(command.startswith("close ") for command in script.commands):
-        switched = {item for name in SWITCH_CLASSES for item in engine.get_batch(name).get_references("switchedobj")}
+        devices = [engine.get_batch(name, is_enabled=None) for name in SWITCH_CLASSES]
+        switched = {handle for batch in devices for handle in batch.get_references("switchedobj")}
         generators = Batch("generator", [handle for handle in generators.handles if handle in switched])
     return tuple(generators.get_names())
 

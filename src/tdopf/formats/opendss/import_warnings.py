@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from tdopf.formats.opendss.allow_list import PROTECTION_CLASSES
 from tdopf.formats.opendss.ders import find_q_thresholds
 from tdopf.formats.opendss.devices import select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine, is_terminal_open
@@ -20,7 +21,7 @@ def list_warnings(
     by_class = {batch.class_name: batch for batch in energised}
     storage = by_class["storage"]
     names_by_warning = {
-        "protective devices are open after the engine's first solution": list(_find_tripped_devices(engine, status)),
+        "normally closed protective devices are open in the model": list(_find_open_devices(engine, status)),
         "controlled capacitors are disconnected by another device, and stay at setting 0": list(
             status.isolated_capacitor_names
         ),
@@ -45,16 +46,13 @@ def format_warning(warning: str, names: list[str]) -> str:
     return f"{len(names)} {warning}: {', '.join(listed_names)}"
 
 
-def _find_tripped_devices(engine: Engine, status: ReferenceStatus) -> Iterator[str]:
-    """Describe the normally closed devices whose switched terminal is open, unless a CapControl opened it."""
+def _find_open_devices(engine: Engine, status: ReferenceStatus) -> Iterator[str]:
+    """Name the normally closed devices whose switched terminal is open, unless a CapControl opened it."""
     capacitors = select_controlled(engine, "capacitor")
     pairs = zip(capacitors.get_names(), capacitors.handles, strict=True)
     switchable = {handle for name, handle in pairs if name not in status.isolated_capacitor_names}
-    for batch in map(engine.get_batch, ("fuse", "recloser", "relay")):
+    for batch in map(engine.get_batch, PROTECTION_CLASSES):
         switches = zip(batch.get_references("switchedobj"), batch.get_integers("switchedterm").tolist(), strict=True)
-        for index, (name, normal, switch) in enumerate(
-            zip(batch.get_names(), batch.get_texts("normal"), switches, strict=True)
-        ):
+        for name, normal, switch in zip(batch.get_names(), batch.get_texts("normal"), switches, strict=True):
             if "open" not in normal and switch[0] and switch[0] not in switchable and is_terminal_open(*switch):
-                is_fuse = batch.class_name == "fuse"
-                yield f"{name} (RatedCurrent={batch.get_floats('ratedcurrent')[index]:g} A)" if is_fuse else name
+                yield name

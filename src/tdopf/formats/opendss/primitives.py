@@ -1,15 +1,18 @@
 """The engine's primitive admittance matrices, as one sparse block-diagonal matrix over all conductors."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.formats.opendss.coils import Coils, read_coil_admittance, read_coils
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine
 from tdopf.formats.opendss.ratings import TRANSFORMER_CLASSES, Ratings, read_ratings
+from tdopf.formats.opendss.wires import read_wire_ratings
 from tdopf.model.arrays import (
     BoolArray,
     ComplexArray,
+    FloatArray,
     IndexArray,
     NameArray,
     compute_offsets,
@@ -22,6 +25,14 @@ NETWORK_CLASSES = ("line", "capacitor", "reactor", "transformer", "autotrans")
 
 # The engine gives an open conductor 1e-12 S, and leaves rounding error and stray capacitance at its other end.
 OPEN_CONDUCTOR_SIEMENS = 1e-8
+
+
+class ReducedNeutrals(NamedTuple):
+    """The rated wires that Kron reduction has removed from lines."""
+
+    conductor: IndexArray  # The first of the wire's line.
+    max_amps: FloatArray
+    siemens: ComplexArray  # For each wire, the row from its line's conductor voltages to its series current.
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +56,7 @@ class Primitives:
     siemens: ComplexArray
     coils: Coils
     coil_siemens: ComplexArray  # For each rated coil, the row from its element's conductor voltages to its current.
+    neutrals: ReducedNeutrals
 
 
 def _find_two_terminal_elements(batch: Batch) -> BoolArray:
@@ -71,6 +83,24 @@ def _read_all_coils(engine: Engine, batches: list[Batch], counts: list[IndexArra
     return Coils(*map(np.concatenate, zip(*parts, strict=True))), np.concatenate(rows)
 
 
+def _rate_wires(
+    engine: Engine, batches: list[Batch], count: IndexArray, siemens: ComplexArray, ratings: Ratings
+) -> ReducedNeutrals:
+    """Give each line conductor its wire's rating in ``ratings``, and return the wires that are not conductors."""
+    offset, matrix_offset, first_element = compute_offsets(count), compute_offsets(count**2), 0
+    parts = [ReducedNeutrals(np.empty(0, np.int32), np.empty(0), np.empty(0, np.complex128))]
+    for batch in batches:
+        for wires in read_wire_ratings(engine, batch) if batch.class_name == "line" else ():
+            element, size = first_element + wires.line_index, 2 * len(wires.conductor_amps)
+            ratings.max_amps[offset[element, None] + np.arange(size)] = np.tile(wires.conductor_amps, 2)
+            for amps, transfer in zip(wires.neutral_amps, wires.neutral_transfer, strict=True):
+                matrices = siemens[matrix_offset[element, None] + np.arange(size**2)].reshape(-1, size, size)
+                rows = np.append(transfer, -transfer) / 2 @ matrices
+                parts.append(ReducedNeutrals(offset[element], np.full(len(element), amps), rows.ravel()))
+        first_element += len(batch)
+    return ReducedNeutrals(*map(np.concatenate, zip(*parts, strict=True)))
+
+
 def read_primitives(engine: Engine, batches: list[Batch], switched_names: frozenset[str] = frozenset()) -> Primitives:
     """Read the elements of ``batches``. Those in ``switched_names`` keep their open conductors, and have no rating."""
     names = [name for batch in batches for name in batch.get_names()]
@@ -88,6 +118,7 @@ def read_primitives(engine: Engine, batches: list[Batch], switched_names: frozen
     is_open = np.bincount(row, np.abs(siemens), len(element)) < OPEN_CONDUCTOR_SIEMENS
     is_switched = np.array([name in switched_names for name in names], np.bool_)[element]
     is_switched_off, is_open = is_open & is_switched, is_open & ~is_switched
+    neutrals = _rate_wires(engine, batches, count, siemens, ratings)
     ratings.max_amps[is_open | is_switched] = np.inf
     has_two_terminals = np.concatenate([_find_two_terminal_elements(batch) for batch in batches])
     coils, coil_siemens = _read_all_coils(engine, batches, counts)
@@ -109,4 +140,5 @@ def read_primitives(engine: Engine, batches: list[Batch], switched_names: frozen
         siemens=siemens,
         coils=coils,
         coil_siemens=coil_siemens,
+        neutrals=neutrals,
     )

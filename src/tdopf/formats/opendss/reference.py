@@ -9,6 +9,7 @@ from tdopf.formats.opendss.ders import DER_KINDS, INVERTER_GENERATOR_MODEL, find
 from tdopf.formats.opendss.devices import select_controlled
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
+from tdopf.formats.opendss.grounding import find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.open_loads import list_open_loads
 from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS
 from tdopf.formats.opendss.script import Script
@@ -21,7 +22,7 @@ from tdopf.formats.opendss.setpoints import (
 )
 from tdopf.formats.opendss.switches import find_isolated_capacitors
 from tdopf.formats.opendss.syntax import quote_text
-from tdopf.model.arrays import ComplexArray, compute_offsets
+from tdopf.model.arrays import ComplexArray, FloatArray, compute_offsets
 from tdopf.model.circuit import GROUND, Circuit, Lines
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
@@ -140,6 +141,20 @@ def _estimate_engine_rounding(lines: Lines) -> float:
     return min(float((_ROUNDING_PER_ADMITTANCE / self_impedance).sum()), _MAX_ROUNDING_PU)
 
 
+def _remove_common_modes(correction_pu: ComplexArray, base_kv: FloatArray, mode_kv: FloatArray) -> FloatArray:
+    """Return the magnitude of ``correction_pu``, less its mean over each group of nodes that float together.
+
+    Only stray admittances fix that mean. The engine's rounding error in it is 1e-16 times the ratio of the group's line
+    admittances to them, which has no upper bound.
+    """
+    node = np.flatnonzero(find_floating_ports(np.append(mode_kv, 0), list_ground_ports(np.arange(len(mode_kv)))))
+    _, group, count = np.unique(mode_kv[node], return_inverse=True, return_counts=True)
+    sum_kv, remainder_pu = np.zeros(len(count), np.complex128), correction_pu.copy()
+    np.add.at(sum_kv, group, correction_pu[node] * base_kv[node])
+    remainder_pu[node] -= (sum_kv / count)[group] / base_kv[node]
+    return np.abs(remainder_pu)
+
+
 def find_power_flow_problem(
     circuit: Circuit,
     conditions: FeederConditions,
@@ -147,11 +162,18 @@ def find_power_flow_problem(
     source_pu: float,
     has_converged: bool,
     ignored_nodes: Sequence[int] = (),
+    free_mode_kv: FloatArray | None = None,
 ) -> str | None:
-    """Return a problem unless the engine's ``solution`` solves ``circuit``, except at ``ignored_nodes``."""
+    """Return a problem unless the engine's ``solution`` solves ``circuit``, except at ``ignored_nodes``.
+
+    ``free_mode_kv`` is the floating mode that changes the voltage of no load, DER or limit.
+    """
     if not np.isfinite(solution.voltage_pu).all():
         return DIVERGENCE_PROBLEM
     flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
+    if free_mode_kv is not None:
+        error_pu = _remove_common_modes(flow.correction_pu, circuit.nodes.base_kv, free_mode_kv)
+        np.minimum(flow.voltage_error_pu, error_pu, out=flow.voltage_error_pu)
     flow.voltage_error_pu[list(ignored_nodes)] = 0
     node = flow.voltage_error_pu.argmax()
     tolerance = _MAX_VOLTAGE_DIFFERENCE_PU + _estimate_engine_rounding(circuit.lines)

@@ -64,6 +64,8 @@ class Script:
     ends_in_snapshot_mode: bool = True  # Of the original files; commands sets no other mode.
     is_switch_open: dict[str, bool] = field(default_factory=dict)  # The last stated State or Action, by device name.
     spellings: dict[str, bytes] = field(default_factory=dict)  # See spellings.py.
+    # A description of the last omitted command that can change an active terminal, by the index of the next command.
+    omitted_commands: dict[int, str] = field(default_factory=dict)
 
     def compute_digest(self) -> str:
         """Return a digest that ignores comments, file names and the location of the model."""
@@ -73,6 +75,7 @@ class Script:
             list(self.missing_shape_files),
             self.ends_in_snapshot_mode,
             self.spellings,
+            list(self.omitted_commands),
         )
         return hashlib.sha256(encode_value(contents)).hexdigest()
 
@@ -138,6 +141,7 @@ class _ScriptReader:
         self._schema = get_schema()
         self._directory = "/"
         self._open_paths: list[str] = []
+        self._line_number = 0  # In the last of _open_paths.
         self._byte_count = self._reference_count = 0
         self._variables: dict[str, Parameter] = {}
         self._active_class = self._active_name = ""
@@ -173,6 +177,7 @@ class _ScriptReader:
                 is_in_block_comment = "*/" not in line
                 continue
             try:
+                self._line_number = line_number
                 if command := self._translate_line(line):
                     self.script.commands.append(command)
                     self.script.origins.append((path, line_number))
@@ -239,6 +244,9 @@ class _ScriptReader:
                 return self._translate_edit("edit", parameters)
             case "select":
                 self._select_object(parameters[0].value)
+                if self._active_class != "circuit":
+                    target = quote_text(f"{self._active_class}.{self._active_name}")
+                    return " ".join(["select", target, *map(_format_parameter, parameters[1:2])])
             case "redirect" | "compile":
                 self._follow_redirect(parameters[0].value, keeps_directory=command == "redirect")
             case "cd":
@@ -247,6 +255,8 @@ class _ScriptReader:
                 self._variables.update((parameter.name, parameter) for parameter in parameters)
             case "set" | "solve":
                 options = list(self._translate_options(parameters))
+                if command == "solve" and not self.script.ends_in_snapshot_mode:
+                    self._record_omission("the time series", offset=1)
                 return " ".join([command, *options]) if options or command == "solve" else None
             case "reset":  # Its other targets are meters, monitors and logs.
                 return "reset controls" if not parameters or parameters[0].value.lower().startswith("c") else None
@@ -256,7 +266,16 @@ class _ScriptReader:
                 return " ".join([command, *map(_format_parameter, parameters)])
             case _ if command not in allow_list.IGNORED_COMMANDS:
                 raise InputError(f"command {command!r} is not allowed in a feeder model")
+            case _ if command not in allow_list.INERT_COMMANDS:
+                self._record_omission(repr(command))
         return None
+
+    def _describe_origin(self) -> str:
+        return f"{self._open_paths[-1]}, line {self._line_number}"
+
+    def _record_omission(self, description: str, offset: int = 0) -> None:
+        """``offset`` is 1 if the omitted operation follows the command that the current line gives."""
+        self.script.omitted_commands[len(self.script.commands) + offset] = f"{description} ({self._describe_origin()})"
 
     def _track_active_element(self, command: str, target: str) -> None:
         """Follow the engine's active element, which a continuation edits, through a command that is no edit."""
@@ -341,6 +360,8 @@ class _ScriptReader:
                 self._track_active_element("mode", "")
                 self.script.ends_in_snapshot_mode = option.value.lower().startswith("s")
                 yield "mode=snapshot"  # Setting any mode resets the hour, switches and protection.
+            elif option.name == "terminal":
+                self._record_omission("'set terminal'")
             elif option.name == "datapath":
                 self._change_directory(option.value)
             elif option.name in ("object", "element"):
@@ -376,6 +397,8 @@ class _ScriptReader:
             raise InputError(f"{target}: {name}={value} would load a library, which is not allowed")
         if name in allow_list.IGNORED_PROPERTIES:
             return None
+        if name == "action" and self._active_class == "energymeter":
+            return self._translate_meter_action(target, value)
         if name == "action" and self._active_class not in allow_list.SWITCH_CLASSES:
             is_normalize = self._active_class == "loadshape" and value.lower().startswith("n")
             return "action=normalize" if is_normalize and target not in self.script.missing_shape_files else None
@@ -402,6 +425,14 @@ class _ScriptReader:
         if _NAN.search(value) and "bus" not in name:
             raise InputError(f"{target}: {name}={value} is not a number")
         return _format_curve_points(target, parameter) if name == "points" else _format_parameter(parameter)
+
+    def _translate_meter_action(self, target: str, action: str) -> str | None:
+        if action.lower().startswith("r"):
+            raise InputError(f"{target}: action={action} reduces the circuit, which is not allowed in a feeder model")
+        if action.lower().startswith("a"):
+            return "action=allocate"
+        self._record_omission(f"'action={action}'", offset=1)
+        return None
 
     def _translate_array_file(self, target: str, value: str) -> str:
         """Translate an array value of the form ``file=NAME [column=N] [header=yes]``."""

@@ -3,7 +3,7 @@
 import re
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -11,9 +11,11 @@ import numpy as np
 from tdopf.formats.opendss.engine import Batch, Engine, EngineError
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.open_loads import disable_open_loads
+from tdopf.formats.opendss.protection import disable_protection
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.switches import read_capacitor_states, record_capacitor_trips
 from tdopf.formats.opendss.syntax import quote_text
+from tdopf.formats.opendss.terminals import resolve_terminals
 from tdopf.formats.opendss.validation import list_control_names, list_singular_capacitors
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
@@ -29,13 +31,16 @@ def run_command(engine: Engine, command: str) -> bool:
     stated_limits = list(_read_overwritable_limits(engine)) if _CONTROL_COMMAND.match(command) else []
     capacitor_states = read_capacitor_states(engine) if command.startswith("solve") else {}
     has_settled = True
-    with disable_open_loads(engine) if command.startswith(("solve", "allocateloads")) else nullcontext():
-        try:
-            engine.run_command(command)
-        except EngineError as error:
-            if error.number != _CONTROL_ITERATIONS_EXCEEDED:
-                raise
-            has_settled = False
+    if command.startswith(("solve", "allocateloads")) and engine.has_circuit():
+        with disable_open_loads(engine), disable_protection(engine):
+            try:
+                engine.run_command(command)
+            except EngineError as error:
+                if error.number != _CONTROL_ITERATIONS_EXCEEDED:
+                    raise
+                has_settled = False
+    else:
+        engine.run_command(command)
     if capacitor_states:
         record_capacitor_trips(engine, capacitor_states)
     for batch, name, values in stated_limits:
@@ -89,7 +94,8 @@ def compile_script(script: Script, path: str) -> Iterator[Engine]:
     with tempfile.TemporaryDirectory() as scratch_directory, Engine() as engine:
         script.write_data_files(Path(scratch_directory))
         engine.set_data_directory(scratch_directory)
-        for command, (source_path, line_number) in zip(script.commands, script.origins, strict=True):
+        commands = resolve_terminals(script, Path(scratch_directory))
+        for command, (source_path, line_number) in zip(commands, script.origins, strict=True):
             try:
                 _run_model_command(engine, script, command)
             except InputError as error:

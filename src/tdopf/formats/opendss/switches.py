@@ -2,16 +2,17 @@
 
 from collections.abc import Collection, Iterator
 
-from tdopf.formats.opendss.allow_list import SWITCH_CLASSES
+from tdopf.formats.opendss.allow_list import PROTECTION_CLASSES, SWITCH_CLASSES
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, Handle, is_terminal_open
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES
+from tdopf.formats.opendss.protection import has_protection
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.syntax import parse_parameters
 from tdopf.model.circuit import SwitchState
 
 
 def _list_switches(engine: Engine) -> Iterator[tuple[Batch, Handle, int]]:
-    """Yield each switching device with its switched element and terminal."""
+    """Yield each enabled switching device with its switched element and terminal."""
     for batch in map(engine.get_batch, sorted(SWITCH_CLASSES)):
         switches = zip(batch.get_references("switchedobj"), batch.get_integers("switchedterm").tolist(), strict=True)
         yield from ((batch.select_object(index), *switch) for index, switch in enumerate(switches))
@@ -20,14 +21,17 @@ def _list_switches(engine: Engine) -> Iterator[tuple[Batch, Handle, int]]:
 def read_switch_states(engine: Engine, capacitor_names: Collection[str]) -> tuple[SwitchState, ...]:
     """Return the state of each switched terminal of a network element, and of each of ``capacitor_names``.
 
-    A singular matrix or an open load can trip any protection, so then those of loads and inverters count too.
+    Those of loads and inverters count too if the model's own files can leave them in another state.
     """
-    has_spurious_trips = engine.singular_capacitor_names or engine.open_load_names
-    injection_classes = ("load", "pvsystem", "storage") if has_spurious_trips else ()
+    can_differ = engine.singular_capacitor_names or engine.open_load_names or has_protection(engine)
+    injection_classes = ("load", "pvsystem", "storage") if can_differ else ()
     class_names = {
         handle: name for name in (*NETWORK_CLASSES, *injection_classes) for handle in engine.get_batch(name).handles
     }
     terminals = [(handle, terminal) for _, handle, terminal in _list_switches(engine)]
+    for class_name in PROTECTION_CLASSES:  # In the model's own files, a device can trip before it is disabled.
+        batch = engine.get_batch(class_name, is_enabled=False)
+        terminals += zip(batch.get_references("switchedobj"), batch.get_integers("switchedterm").tolist(), strict=True)
     capacitors, states = engine.get_batch("capacitor"), []
     for name, handle in zip(capacitors.get_names(), capacitors.handles, strict=True):
         if name in capacitor_names:

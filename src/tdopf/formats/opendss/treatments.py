@@ -26,7 +26,7 @@ CLASSES = _classify(
     honoured="autotrans capacitor cndata generator line linecode linegeometry linespacing load pvsystem reactor "
     "storage transformer tsdata vsource wiredata xfmrcode xycurve "
     "capcontrol regcontrol "  # They mark the devices that can be optimized.
-    "fuse recloser relay swtcontrol tcc_curve "  # What they open in the first solution stays open.
+    "fuse recloser relay swtcontrol tcc_curve "  # They keep the state that the model gives them.
     "energymeter sensor loadshape",  # Through AllocateLoads and UseActual.
     replaced="expcontrol invcontrol storagecontroller",
     no_effect="dynamicexp growthshape monitor priceshape spectrum tshape upfccontrol",
@@ -36,17 +36,17 @@ CLASSES = _classify(
 
 OPTIONS = _classify(
     honoured="%normal allocationfactors allowduplicates basefrequency cfactors defaultbasefrequency earthmodel "
-    "frequency genmult loadmodel loadmult longlinecorrection numallociterations voltagebases "
-    "class datapath element object type",
+    "frequency genmult loadmodel loadmult longlinecorrection numallociterations voltagebases zonelock "
+    "class datapath element object terminal type",
     replaced="algorithm controlmode hour maxcontroliter maxiterations miniterations pricesignal sec time tolerance",
     no_effect="%growth %mean %stddev defaultdaily defaultyearly h harmonics ldcurve loadshapeclass mode number "
     "pricecurve random stepsize trapezoidal neglectloady seasonsignal linetypes "
-    "bus circuit terminal "
+    "bus circuit "
     "emergvmaxpu emergvminpu normvmaxpu normvminpu "  # The feeder table gives the voltage limits.
     "addtype autobuslist capkvar genkw genpf lossregs lossweight ueregs ueweight keeplist keepload reduceoption zmag "
     "casename concatenatereports demandinterval diverbose dssvisualizationtool editor eventlogdefault log "
     "overloadreport processtime querylog recorder registryupdate sampleenergymeters showexport showreports steptime "
-    "totaltime tracecontrol voltexceptionreport zonelock "
+    "totaltime tracecontrol voltexceptionreport "
     "capmarkercode capmarkersize daisysize fusemarkercode fusemarkersize markcapacitors markercode markfuses "
     "markpvsystems markreclosers markregulators markrelays markstorage markswitches marktransformers nodewidth "
     "pvmarkercode pvmarkersize reclosermarkercode reclosermarkersize regmarkercode regmarkersize relaymarkercode "

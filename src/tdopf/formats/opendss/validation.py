@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from tdopf.formats.opendss.allow_list import SWITCH_CLASSES
 from tdopf.formats.opendss.ders import DER_KINDS, read_curve, read_generator_q_limits, read_generator_ratings
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES
 from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.syntax import parse_parameters
 from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
 from tdopf.model.arrays import BoolArray, expand_counts
 from tdopf.model.circuit import GROUND
@@ -37,6 +37,7 @@ _NON_NEGATIVE_PROPERTIES = {
     ),
 }
 _GRID_FOLLOWING_MODE = 0
+_DEFAULT_FREQUENCY_HZ = 60
 
 
 def find_model_problems(engine: Engine, script: Script) -> list[str]:
@@ -59,15 +60,7 @@ def _find_unsupported_features(engine: Engine, script: Script) -> Iterator[str]:
     source_names = engine.get_batch("vsource").get_names()
     if len(source_names) != 1:
         yield f"a feeder needs exactly one enabled Vsource, but the model has {source_names}"
-    sources, frequency_hz = engine.get_batch("vsource"), engine.get_frequency()
-    source_hz = sources.get_floats("frequency")
-    yield from _describe_invalid(
-        sources,
-        source_hz == frequency_hz,
-        f"the source is at {{0:g}} Hz but the solution at {frequency_hz:g} Hz, so every voltage is zero; put "
-        "'Set DefaultBaseFrequency={0:g}' before 'New Circuit', and remove any 'Set Frequency'",
-        source_hz,
-    )
+    yield from _find_frequency_mismatch(engine, script)
     if not 0 <= (multiplier := engine.get_generator_multiplier()) < np.inf:
         yield f"Set GenMult={multiplier:g} must be finite and at least 0"
     if engine.is_positive_sequence():
@@ -78,6 +71,27 @@ def _find_unsupported_features(engine: Engine, script: Script) -> Iterator[str]:
     for name in shapes.select_objects(shapes.get_integers("useactual") != 0).get_names():
         if name in script.missing_shape_files:
             yield f"{script.missing_shape_files[name]}; with UseActual it sets the power of its loads"
+
+
+def _find_frequency_mismatch(engine: Engine, script: Script) -> Iterator[str]:
+    sources, solution_hz = engine.get_batch("vsource"), engine.get_frequency()
+    for name, source_hz in zip(sources.get_names(), sources.get_floats("frequency").tolist(), strict=True):
+        if source_hz != solution_hz:
+            base_hz = _infer_base_frequency(script, source_hz, solution_hz)
+            yield (
+                f"{name}: the source is at {source_hz:g} Hz but the solution at {solution_hz:g} Hz, so every voltage "
+                f"is zero; put 'Set DefaultBaseFrequency={base_hz}' before 'New Circuit', and remove any other "
+                "frequency that the source or a 'Set' or 'Solve' command states"
+            )
+
+
+def _infer_base_frequency(script: Script, source_hz: float, solution_hz: float) -> str:
+    """Return the last base frequency that the model sets, else the one of its two frequencies that is no default."""
+    options = (parse_parameters(command) for command in script.commands if command.startswith(("set ", "solve ")))
+    if stated := [item for items in options for item in items if item.name.endswith("basefrequency")]:
+        return stated[-1].format_value()
+    is_harmonic = solution_hz >= 2 * source_hz
+    return f"{source_hz if source_hz != _DEFAULT_FREQUENCY_HZ or is_harmonic else solution_hz:g}"
 
 
 def _describe_invalid(batch: Batch, is_valid: BoolArray, template: str, *values: np.ndarray) -> Iterator[str]:
@@ -135,9 +149,7 @@ def _find_zero_taps(engine: Engine) -> Iterator[str]:
 
 def list_control_names(engine: Engine) -> list[str]:
     """Return the enabled controls that move taps, capacitor steps or switches."""
-    return [
-        name for kind in ("regcontrol", "capcontrol", *SWITCH_CLASSES) for name in engine.get_batch(kind).get_names()
-    ]
+    return [name for kind in ("regcontrol", "capcontrol", "swtcontrol") for name in engine.get_batch(kind).get_names()]
 
 
 def _find_arbitrary_settings(engine: Engine) -> Iterator[str]:
