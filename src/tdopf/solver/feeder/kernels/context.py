@@ -81,7 +81,7 @@ class Context(NamedTuple):
     sweep_addresses: Annotated[Any, types.intp[:, ::1]]
     linearization_address: Annotated[int, types.intp]
     size_mva: Annotated[float, types.float64]
-    loading_gain: Annotated[float, types.float64]
+    error_gain: Annotated[float, types.float64]  # The primal residual at the weakest point, per balance residual.
 
 
 PACKED_LENGTH = count_packed_words((*PACKED_CLASSES, Context))

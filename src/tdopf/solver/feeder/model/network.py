@@ -54,6 +54,7 @@ class CompiledNetwork(NamedTuple):
     port_load: IndexArray  # The load of each load port.
     port_order: IndexArray  # The circuit's index of each load port.
     devices: tuple[Device, ...]
+    path_impedance_pu: float  # The largest along the tree from the source to a load or a DER.
 
 
 @compile_kernel
@@ -70,6 +71,17 @@ def _summarize_subtrees(
     for bus in retained[:0:-1]:
         total[clusters[bus].parent] += total[bus] + (clusters[bus].device >= 0) * np.finfo(np.float64).tiny
     return depth, level, total
+
+
+@compile_kernel
+def _sum_path_impedances(bus_parent: IndexArray, node_bus: IndexArray, node_impedance_pu: FloatArray) -> FloatArray:
+    """Return, for each bus, the sum of the largest self impedance of each branch between it and the source."""
+    total = np.zeros(len(bus_parent))
+    for node in range(len(node_bus)):
+        total[node_bus[node]] = max(total[node_bus[node]], node_impedance_pu[node])
+    for bus in range(1, len(bus_parent)):
+        total[bus] += total[bus_parent[bus]]
+    return total
 
 
 def _order_depth_first(parent: IndexArray, retained: IntegerArray) -> IntegerArray:
@@ -194,6 +206,8 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         Device(stage.device_index, stage.settings, stage.ratios, is_stage_reversed(stage, node_bus))
         for stage in wiring.stages
     )
-    return CompiledNetwork(
-        network, node_rows, currents.rating_index[current_order], voltage_order, port_load[by_model], by_model, devices
+    path_impedances = _sum_path_impedances(
+        form.bus_parent.astype(np.int32), node_bus.astype(np.int32), abs(form.impedance.diagonal())
     )
+    orders = (currents.rating_index[current_order], voltage_order, port_load[by_model], by_model)
+    return CompiledNetwork(network, node_rows, *orders, devices, float(path_impedances[port_count > 0].max(initial=0)))
