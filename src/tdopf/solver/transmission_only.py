@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import MasterResult
 from tdopf.solver.master.curve_branching import solve_with_curve_branching
@@ -9,6 +10,8 @@ from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.serial_pool import SerialPool
 
 
-def solve_transmission(network: TransmissionNetwork, warm_start: bytes | None = None) -> MasterResult:
+def solve_transmission(
+    network: TransmissionNetwork, warm_start: bytes | None = None, shortage: ShortagePolicy | None = None
+) -> MasterResult:
     solve = partial(solve_two_stage, feeder_names=(), feeder_bus_numbers=(), pool=SerialPool(()), warm_start=warm_start)
-    return solve_with_curve_branching(solve, network)
+    return solve_with_curve_branching(partial(solve, shortage=shortage), network)

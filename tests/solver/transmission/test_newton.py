@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.transmission.constraints.angles import AngleLimits
 from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
@@ -10,12 +11,13 @@ from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterProblem, Softness
 from tdopf.solver.transmission.refinement import refine_direction
 from tdopf.solver.transmission.start import build_cold_start
+from testbed.shortages import add_emergency_ratings
 from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
 
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
 VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
 VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons", "voltage_dependent_limits"]
-VARIANTS += ["current_limits"]
+VARIANTS += ["current_limits", "shortage of base", "shortage of current_limits", "shortage of dc_lines"]
 
 
 def take_step(iterate, direction, primal_length, dual_length):
@@ -25,7 +27,16 @@ def take_step(iterate, direction, primal_length, dual_length):
         primal_length * direction.y + iterate.y,
         primal_length * direction.s + iterate.s,
         dual_length * direction.z + iterate.z,
+        iterate.priced_count,
     )
+
+
+def create_problem(variant):
+    network = NETWORK_VARIANTS[variant.removeprefix("shortage of ")](create_network())
+    if variant in NETWORK_VARIANTS:
+        return MasterProblem(network)
+    policy = ShortagePolicy(100.0, branch_overload_price_per_mvah=50.0)
+    return MasterProblem(add_emergency_ratings(network, 1.2)).permit_shortage(policy)
 
 
 def create_random_iterate(problem, rng):
@@ -38,7 +49,7 @@ def create_random_iterate(problem, rng):
 
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_stationarity_is_the_gradient_of_the_lagrangian(variant):
-    problem = MasterProblem(NETWORK_VARIANTS[variant](create_network()))
+    problem = create_problem(variant)
     iterate = create_random_iterate(problem, np.random.default_rng(0))
 
     def evaluate_lagrangian(variable, offset):
@@ -56,7 +67,7 @@ def test_stationarity_is_the_gradient_of_the_lagrangian(variant):
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_direction_cancels_every_residual_to_first_order(variant, softness):
     rng = np.random.default_rng(1)
-    problem = MasterProblem(NETWORK_VARIANTS[variant](create_network()))
+    problem = create_problem(variant)
     iterate, bus_count = create_random_iterate(problem, rng), problem.bus_count
     draw, slope = rng.normal(0, 0.1, (2, bus_count, 2))
     gradient, curvature = rng.uniform(0, 10, (2, bus_count))

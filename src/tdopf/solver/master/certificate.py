@@ -11,6 +11,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission.formulation import get_generator_entries
 from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterPoint, compute_max_norm
 from tdopf.solver.units import PRICE_SCALE
 
@@ -57,9 +58,10 @@ class Certificate(NamedTuple):
 
 def _compute_redispatch_gain(point: MasterPoint) -> float:
     """Each P and Q moves against its residual to its bound, but by no more than the total load."""
-    model, start = point.problem.formulation, point.iterate.y.size
+    model = point.problem.formulation
     residual, value, lower, upper = (
-        each[start:].reshape(-1, 3)[:, :2] for each in (point.stationarity, point.iterate.x, model.lower, model.upper)
+        get_generator_entries(model, each)[:, :2]
+        for each in (point.stationarity, point.iterate.x, model.lower, model.upper)
     )
     total_load = abs(model.load).sum() + abs(model.shunt).sum() + abs(point.draw).sum()
     distance = np.minimum(np.where(residual > 0, value - lower, upper - value), total_load)

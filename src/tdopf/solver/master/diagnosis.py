@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.huber import compute_huber_threshold
@@ -286,7 +287,11 @@ def add_independent_causes(
             network = replace(network, buses=replace(network.buses, load_mw=load_mw, load_mvar=load_mvar))
             previous, iterate = (
                 iterate,
-                CoupledIterate(MasterProblem(network, options), iterate.attachment, iterate.pool),
+                CoupledIterate(
+                    MasterProblem(network, options).permit_shortage(iterate.problem.shortage),
+                    iterate.attachment,
+                    iterate.pool,
+                ),
             )
             iterate.iteration_count, iterate.assumes_collapse = previous.iteration_count, previous.assumes_collapse
             certificate = _find_certificate(
@@ -328,10 +333,13 @@ def is_feasible(
     feeder_bus_numbers: Sequence[int],
     pool: FeederPool,
     options: SolverOptions,
+    shortage: ShortagePolicy | None = None,
 ) -> bool:
     """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
     iterate = CoupledIterate(
-        MasterProblem(network, options), Attachment(network, feeder_names, feeder_bus_numbers), pool
+        MasterProblem(network, options).permit_shortage(shortage),
+        Attachment(network, feeder_names, feeder_bus_numbers),
+        pool,
     )
     with suppress(ConvergenceError):
         return repeat_after_state_loss(partial(diagnose_case, iterate)) is None

@@ -8,9 +8,10 @@ import numpy as np
 
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.protocol import DevicePolicy
+from tdopf.solver.transmission.formulation import get_generator_entries
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
-from tdopf.solver.transmission.start import export_iterate, import_iterate
+from tdopf.solver.transmission.start import export_iterate, has_priced_amounts, import_iterate
 
 _FORMAT_VERSION = 2
 
@@ -38,6 +39,12 @@ def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterat
     return replace(warm, y=ratio * warm.y, z=ratio * warm.z)
 
 
+def has_stored_shortage(problem: MasterProblem, warm_start: bytes) -> bool:
+    """Return whether ``warm_start`` is of this network, and sheds load or overloads a branch."""
+    stored = np.frombuffer(warm_start)
+    return stored[:2].tolist() == _compute_header(problem) and has_priced_amounts(stored[3:])
+
+
 def start_feasible(
     iterate: CoupledIterate, point: MasterIterate, weights: ObjectiveWeights, policies: Sequence[DevicePolicy]
 ) -> None:
@@ -55,10 +62,10 @@ def start_warm(iterate: CoupledIterate, warm: MasterIterate, cost_weight: float)
     options, weights = iterate.options, ObjectiveWeights(cost_weight)
     warm = replace(warm, y=cost_weight * warm.y, z=cost_weight * warm.z)
     iterate.start(options.warm_barrier, warm, weights)
-    model, point, generators = iterate.problem.formulation, iterate.point, slice(warm.y.size, None, 3)
+    model, point = iterate.problem.formulation, iterate.point
     load = abs(model.load.real).sum() + abs(point.draw[:, 0]).sum()
-    capacity = compute_nominal_ranges(model)[1][generators]
-    offer_change = abs(point.stationarity[generators]) @ capacity / (capacity.sum() or 1.0)
+    capacity = get_generator_entries(model, compute_nominal_ranges(model)[1])[:, 0]
+    offer_change = abs(get_generator_entries(model, point.stationarity)[:, 0]) @ capacity / (capacity.sum() or 1.0)
     barrier = max(abs(point.balance[:, 0]).sum() / (load or 1.0), offer_change / options.reference_price)
     smallest, largest = options.warm_barrier_range
     if smallest < barrier <= largest:

@@ -86,14 +86,16 @@ def add_terminal_hessian(
 
 @compile_inline
 def select_terminal_rows(task: int, terminals: UnsignedArray) -> range:
-    """Return the indices in the ascending ``terminals`` that belong to ``task``. One task has both ends of a branch."""
+    """Return the indices in the ascending ``terminals`` that belong to ``task``. One task has all rows of a branch."""
     rows = select_range(task, len(terminals))
-    return range(_skip_second_end(terminals, rows.start), _skip_second_end(terminals, rows.stop))
+    return range(_find_branch_start(terminals, rows.start), _find_branch_start(terminals, rows.stop))
 
 
 @compile_inline
-def _skip_second_end(terminals: UnsignedArray, row: int) -> int:
-    return mark_nonnegative(row + (0 < row < len(terminals) and terminals[row] == terminals[row - 1] ^ 1))
+def _find_branch_start(terminals: UnsignedArray, row: int) -> int:
+    while 0 < row < len(terminals) and terminals[row] >> 1 == terminals[row - 1] >> 1:
+        row += 1
+    return mark_nonnegative(row)
 
 
 @compile_tasks

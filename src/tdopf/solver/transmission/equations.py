@@ -150,8 +150,9 @@ def _evaluate_second_differences(
 def compute_balance_gradient(
     runner: TaskRunner, model: Formulation, x: FloatArray, mutual: ComplexArray, y: FloatArray
 ) -> FloatArray:
-    """Return the gradient of ``y . balance(x)``."""
+    """Return the gradient of ``y . balance(x)``, with zeros for the priced variables."""
     terms, gradient = np.empty_like(mutual), np.empty_like(x)
+    gradient[y.size + 3 * len(model.generator_bus) :] = 0.0
     runner.run_tasks(_differentiate_flows, model, x, mutual, y, terms)
     runner.run_tasks(_sum_balance_gradient, model, x, y, terms, gradient)
     gradient[y.size + 3 * model.dc_generator] -= model.dc_gain * y[model.dc_to_bus, 0]

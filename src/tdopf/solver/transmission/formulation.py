@@ -5,7 +5,7 @@
 ``x`` holds (angle, voltage) per bus, then (P, Q, epigraph) per generator, for every row of the network. The epigraph
 variable bounds a piecewise-linear cost from above. Out-of-service variables, and powers with equal bounds, are fixed.
 A generator injects ``P + j (Q + q_per_p * P)``; at a fixed power factor its Q variable is zero. DC lines add
-generator rows, as ``converters.py`` describes.
+generator rows, as ``converters.py`` describes. The variables of ``constraints/priced.py`` follow, if there are any.
 
 A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
 ``terminal ^ 1`` is the opposite end. The rows of ``g`` are in ``constraints/``.
@@ -85,6 +85,11 @@ def build_formulation(network: TransmissionNetwork, generators: GeneratorModel |
         self_admittance=self_admittance,
         mutual_admittance=mutual_admittance,
     )
+
+
+def get_generator_entries(model: Formulation, values: FloatArray) -> FloatArray:
+    """Return a view of ``values``, which has an entry per variable, as [generator, (P, Q, epigraph)]."""
+    return values[2 * len(model.load) :][: 3 * len(model.generator_bus)].reshape(-1, 3)
 
 
 def list_edges(model: Formulation) -> UnsignedArray:

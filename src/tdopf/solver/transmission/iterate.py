@@ -15,6 +15,7 @@ class MasterIterate:
     y: FloatArray  # [bus, (P, Q)] balance multipliers: cost_scale times the price in $/h per unit of load.
     s: FloatArray  # Slack of each inequality.
     z: FloatArray  # Multiplier of each inequality.
+    priced_count: int = 0  # The last entries of ``x`` are this many priced variables.
 
     @property
     def angle(self) -> FloatArray:
@@ -27,15 +28,19 @@ class MasterIterate:
     @property
     def generation(self) -> FloatArray:
         """A view of ``x`` as [generator, (P, Q, epigraph)]."""
-        return self.x[self.y.size :].reshape(-1, 3)
+        return self.x[self.y.size : len(self.x) - self.priced_count].reshape(-1, 3)
 
     def copy(self) -> "MasterIterate":
-        return MasterIterate(self.x.copy(), self.y.copy(), self.s.copy(), self.z.copy())
+        return MasterIterate(self.x.copy(), self.y.copy(), self.s.copy(), self.z.copy(), self.priced_count)
 
     def add_multiple(self, factor: float, other: "MasterIterate") -> "MasterIterate":
         """Return ``self + factor * other``."""
         return MasterIterate(
-            self.x + factor * other.x, self.y + factor * other.y, self.s + factor * other.s, self.z + factor * other.z
+            self.x + factor * other.x,
+            self.y + factor * other.y,
+            self.s + factor * other.s,
+            self.z + factor * other.z,
+            self.priced_count,
         )
 
 

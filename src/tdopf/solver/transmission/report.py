@@ -12,7 +12,8 @@ from tdopf.model.converter_limits import compute_lowest_voltages
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
-from tdopf.solver.transmission.constraints.family import Violation
+from tdopf.solver.transmission.constraints.family import SoftFamily, Violation
+from tdopf.solver.transmission.constraints.shedding import LoadShedding
 from tdopf.solver.transmission.converters import compute_dc_line_power
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
@@ -27,6 +28,7 @@ def build_solution(
     network = problem.network
     p_mw, q_mvar = iterate.generation[:, :2].T * network.base_mva
     count, lines = len(network.generators.bus_index), network.dc_lines
+    shedding = problem.constraints.get_family(LoadShedding)[0] if problem.shortage else None
     return TransmissionSolution(
         voltage_pu=iterate.voltage.copy(),
         angle_deg=np.degrees(_subtract_reference_angles(network, iterate.angle)),
@@ -36,6 +38,7 @@ def build_solution(
         boundary_p_mw=boundary_p_mw,
         boundary_q_mvar=boundary_q_mvar,
         dc_line_power=None if lines is None else compute_dc_line_power(lines, p_mw[count:], q_mvar[count:]),
+        shed_mva=shedding.compute_shed_load(network, iterate.x) if shedding is not None else None,
     )
 
 
@@ -50,7 +53,7 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     balance, fraction = softness.balance * iterate.y, problem.options.significant_error_fraction
     excess = np.maximum(softness.limits * iterate.z - iterate.s, 0.0) * point.constraints.mark_soft_rows()
     groups: list[tuple[FloatArray, FloatArray, Callable[[int, float], Violation]]] = []
-    for family, family_rows in point.constraints.list_soft_families():
+    for family, family_rows in point.constraints.list_families(SoftFamily):
         # The penalty is on the relative excess, which hides a small branch. This is the imbalance with the same price.
         scale = softness.balance * family.compute_row_scales()
         price = scale * iterate.z[family_rows]

@@ -1,19 +1,24 @@
 """The families of a network, and their rows as one vector g."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise, starmap
-from typing import Self, TypeVar
+from typing import Self, TypeVar, cast
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.branch_ratings import compute_end_limits
+from tdopf.model.shortage import ShortagePolicy, select_overload_ratings
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.transmission.constraints.angles import build_angle_limits
 from tdopf.solver.transmission.constraints.bounds import build_bounds
 from tdopf.solver.transmission.constraints.family import KEY_BITS, ConstraintFamily, NetworkState, SoftFamily
-from tdopf.solver.transmission.constraints.flows import CurrentLimits, FlowLimits
+from tdopf.solver.transmission.constraints.flows import FlowLimits, build_flow_limits
+from tdopf.solver.transmission.constraints.overloads import build_overloads
+from tdopf.solver.transmission.constraints.priced import PricedVariables
 from tdopf.solver.transmission.constraints.reactive import build_reactive_limits
 from tdopf.solver.transmission.constraints.segments import build_segments
+from tdopf.solver.transmission.constraints.shedding import build_load_shedding
 from tdopf.solver.transmission.constraints.units import build_unit_ranges
 from tdopf.solver.transmission.formulation import Formulation, build_formulation
 from tdopf.solver.transmission.generator_model import FIXED_WIDTH_PU, build_generator_model
@@ -36,8 +41,9 @@ class Constraints:
         """Return the first family of ``kind``, which must exist."""
         return next((family, rows) for family, rows in self if isinstance(family, kind))
 
-    def list_soft_families(self) -> list[tuple[SoftFamily, slice]]:
-        return [(family, rows) for family, rows in self if isinstance(family, SoftFamily)]
+    def list_families(self, kind: Callable[..., Family]) -> list[tuple[Family, slice]]:
+        """``kind`` is a class, which may be abstract."""
+        return [(cast(Family, family), rows) for family, rows in self if isinstance(family, cast(type, kind))]
 
     def mark_soft_rows(self) -> BoolArray:
         return np.repeat([isinstance(each, SoftFamily) for each in self.families], list(map(len, self.families)))
@@ -72,7 +78,25 @@ def build_constraints(network: TransmissionNetwork) -> tuple[Formulation, Constr
             build_segments(generators),
             *filter(len, [build_unit_ranges(generators.units), reactive_limits]),
             build_angle_limits(network.branches),
-            FlowLimits.build_rows(network),
-            *filter(len, [CurrentLimits.build_rows(network)]),
+            *build_flow_limits(network.branches, network.branches.in_service, network.base_mva),
         ]
     )
+
+
+def add_shortage_families(
+    network: TransmissionNetwork, policy: ShortagePolicy, model: Formulation, constraints: Constraints
+) -> tuple[Formulation, Constraints]:
+    """Return the result of ``build_constraints`` with the priced variables of ``policy``, which follow all others."""
+    shedding = build_load_shedding(network, policy.lost_load_price_per_mwh, len(model.lower))
+    families: list[ConstraintFamily] = [*constraints.families, shedding]
+    branches, emergency = network.branches, select_overload_ratings(network.branches, policy)
+    is_priced = branches.in_service & (compute_end_limits(emergency) > compute_end_limits(branches)).any(axis=1)
+    if policy.branch_overload_price_per_mvah is not None and is_priced.any():
+        price, start = policy.branch_overload_price_per_mvah, shedding.variables.stop
+        families = [each for each in families if not isinstance(each, FlowLimits)]
+        families += build_flow_limits(emergency, branches.in_service & ~is_priced, network.base_mva)
+        families += build_flow_limits(emergency, is_priced, network.base_mva, is_emergency=True)
+        families += build_overloads(network, emergency, is_priced, price, start)
+    upper = np.concatenate([each.upper for each in families if isinstance(each, PricedVariables)])
+    lower, is_free = np.append(model.lower, np.zeros_like(upper)), np.append(model.is_free, upper > 0)
+    return model._replace(lower=lower, upper=np.append(model.upper, upper), is_free=is_free), Constraints(families)

@@ -5,13 +5,14 @@ from typing import ClassVar, Self
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.branch_ratings import get_current_limits
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import Branches, TransmissionNetwork
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
 from tdopf.solver.linalg.tasks import compile_tasks, select_range
 from tdopf.solver.transmission.assembly import CURVATURE_MAX, add_terminal_hessian, select_terminal_rows
 from tdopf.solver.transmission.constraints.family import (
+    KEY_BITS,
     HessianTerms,
     Multipliers,
     NetworkState,
@@ -39,14 +40,16 @@ class FlowLimits(SoftFamily):
     is_current: ClassVar[bool] = False
 
     terminal: UnsignedArray  # Ascending.
-    weight: FloatArray  # 1 / rating^2
+    limit_mva: FloatArray  # At 1 pu.
+    weight: FloatArray  # 1 / rating^2, in per unit.
     gradient: FloatArray = field(default_factory=lambda: np.empty((0, 3)))  # By (angle difference, near, far).
+    is_emergency: bool = False  # The branches' normal limits are ``PricedRatings``, which have their keys.
 
     def __len__(self) -> int:
         return len(self.terminal)
 
-    def compute_keys(self) -> UnsignedArray:
-        return self.terminal
+    def compute_keys(self) -> IntegerArray:
+        return self.terminal.astype(np.int64) + (self.is_emergency << KEY_BITS - 1)
 
     def evaluate_rows(self, state: NetworkState, values: FloatArray) -> Self:
         gradient = np.empty((len(self), 3))
@@ -76,7 +79,8 @@ class FlowLimits(SoftFamily):
         state.runner.run_tasks(_mark_near_rows, *arguments)
 
     def select_rows(self, is_selected: BoolArray) -> Self:
-        return replace(self, terminal=self.terminal[is_selected], weight=self.weight[is_selected])
+        rows = np.flatnonzero(is_selected)
+        return replace(self, terminal=self.terminal[rows], limit_mva=self.limit_mva[rows], weight=self.weight[rows])
 
     def add_multipliers(
         self, network: TransmissionNetwork, state: NetworkState, z: FloatArray, multipliers: Multipliers
@@ -94,24 +98,20 @@ class FlowLimits(SoftFamily):
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:
         branch, end = divmod(int(self.terminal[row]), 2)
-        bound = self._get_limits_mva(network)[branch, end] * self._get_power_per_flow(state)[row]
+        bound = self.limit_mva[row] * self._get_power_per_flow(state)[row]
         excess_mva = excess / (np.sqrt(1 + excess) + 1) * bound
+        name = "emergency " * self.is_emergency + ("current limit" if self.is_current else "rating")
         description = (
             f"{describe_branch(network, branch)}: flow at the {('from', 'to')[end]} end is "
-            f"{excess_mva:.4g} MVA above the {'current limit' if self.is_current else 'rating'} of {bound:g} MVA"
+            f"{excess_mva:.4g} MVA above the {name} of {bound:g} MVA"
         )
         return Violation(description, f"branch.{branch + 1}", "apparent_power_max", bound + excess_mva, bound, "MVA")
 
     @classmethod
-    def build_rows(cls, network: TransmissionNetwork) -> Self:
-        rating = cls._get_limits_mva(network).ravel() / network.base_mva
-        terminal = np.flatnonzero(np.repeat(network.branches.in_service, 2) & np.isfinite(rating))
-        return cls(terminal.astype(np.uint32), 1 / rating[terminal] ** 2)
-
-    @staticmethod
-    def _get_limits_mva(network: TransmissionNetwork) -> FloatArray:
-        """Return the limits at 1 pu, [branch, (from, to)]."""
-        return network.branches.rating_mva[:, None].repeat(2, axis=1)
+    def build_rows(cls, branches: Branches, is_limited: BoolArray, base_mva: float, *, is_emergency: bool) -> Self:
+        limit_mva = get_current_limits(branches).ravel() if cls.is_current else branches.rating_mva.repeat(2)
+        terminal = np.flatnonzero(np.repeat(is_limited, 2) & np.isfinite(limit_mva)).astype(np.uint32)
+        return cls(terminal, limit_mva[terminal], 1 / (limit_mva[terminal] / base_mva) ** 2, is_emergency=is_emergency)
 
     def _get_power_per_flow(self, state: NetworkState) -> FloatArray:
         return state.x[2 * state.model.terminal_bus[self.terminal] + 1] if self.is_current else np.ones(len(self))
@@ -135,9 +135,16 @@ class CurrentLimits(FlowLimits):
     key_block = 13
     is_current = True
 
-    @staticmethod
-    def _get_limits_mva(network: TransmissionNetwork) -> FloatArray:
-        return get_current_limits(network.branches)
+
+def build_flow_limits(
+    branches: Branches, is_limited: BoolArray, base_mva: float, *, is_emergency: bool = False
+) -> list[FlowLimits]:
+    """Return the limits of the branches that ``is_limited``: on the power, and on the current if any has one."""
+    power, current = (
+        kind.build_rows(branches, is_limited, base_mva, is_emergency=is_emergency)
+        for kind in (FlowLimits, CurrentLimits)
+    )
+    return [power, current] if len(current) else [power]
 
 
 @compile_inline

@@ -1,0 +1,50 @@
+"""When a run takes in load shedding and priced overloads, and at which cost weight; see journal/priced-shortages.md.
+
+A run without them whose multipliers end below their prices has solved the problem with them too. So an ordinary case
+never has these variables, and a shortage gets them in the middle of its run.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+from tdopf.model.shortage import ShortagePolicy
+from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
+from tdopf.solver.master.prices import collect_multipliers
+from tdopf.solver.protocol import DevicePolicy
+from tdopf.solver.transmission.constraints.catalog import add_shortage_families
+from tdopf.solver.transmission.constraints.priced import PricedVariables
+from tdopf.solver.transmission.problem import compute_max_norm
+from tdopf.solver.transmission.start import export_iterate, import_iterate
+
+
+def has_shortage_prices(iterate: CoupledIterate) -> bool:
+    """Return whether a bus price of a running ``iterate`` is far above any offer."""
+    return compute_max_norm(iterate.master.y) > iterate.weights.cost * iterate.options.shortage_trigger_price
+
+
+def exceeds_shortage_prices(iterate: CoupledIterate, policy: ShortagePolicy) -> bool:
+    """Return whether shedding or an overload would lower the cost of the converged ``iterate``."""
+    problem, multipliers = iterate.problem, collect_multipliers(iterate.point, iterate.master)
+    _, constraints = add_shortage_families(problem.network, policy, problem.formulation, problem.all_constraints)
+    return any(
+        (family.compute_values(multipliers) > iterate.cost_scale * family.price).any()
+        for family, _ in constraints.list_families(PricedVariables)
+    )
+
+
+def choose_shortage_weight(iterate: CoupledIterate, policy: ShortagePolicy, scaled_price: float) -> float:
+    """Return the cost weight at which lost load costs ``scaled_price``."""
+    price = iterate.nominal_cost_scale * iterate.problem.network.base_mva * policy.lost_load_price_per_mwh
+    return max(scaled_price / price, iterate.options.scarcity_cost_weight)
+
+
+def continue_with_shortage(iterate: CoupledIterate, policy: ShortagePolicy, policies: Sequence[DevicePolicy]) -> None:
+    """Recenter the running ``iterate`` in the problem with the priced variables of ``policy``."""
+    options, master = iterate.options, iterate.master
+    weight = min(choose_shortage_weight(iterate, policy, options.scaled_lost_load_price), iterate.weights.cost)
+    ratio, barrier = weight / iterate.weights.cost, max(iterate.barrier, options.shortage_barrier)
+    stored = export_iterate(iterate.problem, replace(master, y=ratio * master.y, z=ratio * master.z))
+    problem = iterate.permit_shortage(policy)
+    problem.cost_scale = weight * iterate.nominal_cost_scale
+    iterate.start(barrier, import_iterate(problem, stored, barrier), ObjectiveWeights(weight), policies)
+    iterate.screen_limits()

@@ -1,0 +1,150 @@
+"""Load shedding and priced overloads in the master."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tdopf.model.shortage import ShortagePolicy
+from tdopf.solver.interface import InfeasibleError
+from tdopf.solver.transmission.power_base import convert_to_base
+from tdopf.solver.transmission_only import solve_transmission
+from testbed.loads import scale_loads
+from testbed.oracle.monolithic import solve_monolithic
+from testbed.shortages import add_emergency_ratings, compute_checked_penalty
+from tests.support.transmission_networks import (
+    BUS_COUNT,
+    LEAF_BRANCH,
+    LEAF_BUS,
+    NETWORK_VARIANTS,
+    add_island,
+    create_network,
+    update_rows,
+)
+
+SHEDDING = ShortagePolicy()
+OVERLOADS = ShortagePolicy(branch_overload_price_per_mvah=5000.0)
+
+
+def create_variant(name="base"):
+    return add_emergency_ratings(NETWORK_VARIANTS[name](create_network()), 1.2)
+
+
+def limit_generation(network):
+    return update_rows(network, "generators", slice(None), p_max_mw=60.0)
+
+
+def limit_leaf_branch(network, rating_mva=20.0):
+    return add_emergency_ratings(update_rows(network, "branches", LEAF_BRANCH, rating_mva=rating_mva), 1.2)
+
+
+def weaken_leaf_branch(network):
+    """Its largest transfer at any voltage is about half of the leaf's load."""
+    branch = {"reactance_pu": 3.0, "angle_min_deg": -np.inf, "angle_max_deg": np.inf}
+    return update_rows(update_rows(network, "branches", LEAF_BRANCH, **branch), "buses", LEAF_BUS, voltage_min_pu=0.5)
+
+
+SHORTAGES = {
+    "capacity": lambda: limit_generation(create_variant()),
+    "congestion": lambda: scale_loads(create_variant(), 1.8),
+    "load_pocket": lambda: limit_leaf_branch(create_variant()),
+    "current_limits": lambda: scale_loads(create_variant("current_limits"), 1.8),
+    "reactive_deficit": lambda: update_rows(create_variant(), "generators", slice(None), q_max_mvar=2.0),
+    "voltage_collapse": lambda: weaken_leaf_branch(create_variant()),
+    "island": lambda: add_emergency_ratings(add_island(create_network(), limit_generation(create_network(1))), 1.2),
+    "piecewise_costs": lambda: limit_generation(create_variant("piecewise_costs")),
+    "dc_lines": lambda: limit_generation(create_variant("dc_lines")),
+    "units": lambda: scale_loads(create_variant("unit_maximum"), 1.8),
+    "compensators": lambda: scale_loads(create_variant("voltage_dependent_limits"), 2.2),
+    "negative_load": lambda: update_rows(limit_generation(create_variant()), "buses", 2, load_mw=-10.0),
+}
+
+
+@pytest.mark.parametrize("policy", [SHEDDING, OVERLOADS], ids=["shedding", "overloads"])
+@pytest.mark.parametrize("name", SHORTAGES)
+def test_shortage_matches_ipopt_in_one_run(name, policy):
+    network = SHORTAGES[name]()
+    expected = solve_monolithic(network, shortage=policy)
+
+    result = solve_transmission(network, shortage=policy)
+
+    assert len(result.statistics.solve_path) == 1 and result.statistics.master_iterations <= 50
+    assert result.statistics.objective == pytest.approx(expected.objective, rel=1e-5)
+    assert expected.penalty_cost > 0
+    assert compute_checked_penalty(network, result.solution, policy) == pytest.approx(expected.penalty_cost, rel=1e-5)
+    np.testing.assert_allclose(result.solution.price_per_mwh, expected.transmission.price_per_mwh, rtol=0.01)
+
+
+@pytest.mark.parametrize("base_mva", [10.0, 100.0, 1000.0])
+@pytest.mark.parametrize("price", [500.0, 10_000.0, 1e6])
+def test_partly_shed_bus_has_the_price_of_lost_load_on_any_base(price, base_mva):
+    network = update_rows(SHORTAGES["load_pocket"](), "buses", LEAF_BUS, load_mw=30.0, load_mvar=0.0, shunt_mvar=0.0)
+
+    solution = solve_transmission(convert_to_base(network, base_mva), shortage=ShortagePolicy(price)).solution
+
+    assert np.flatnonzero(solution.shed_mva).tolist() == [LEAF_BUS]
+    assert solution.shed_mva[LEAF_BUS] == pytest.approx(10 + network.buses.shunt_mw[LEAF_BUS], abs=0.2)
+    assert solution.price_per_mwh[LEAF_BUS] == pytest.approx(price, rel=1e-3)
+
+
+def test_overload_is_priced_once_per_branch_and_precedes_shedding():
+    load = {"load_mw": 21.0, "load_mvar": 0.0, "shunt_mw": 0.0, "shunt_mvar": 0.0}
+    network = update_rows(SHORTAGES["load_pocket"](), "buses", LEAF_BUS, **load)
+
+    solution = solve_transmission(network, shortage=OVERLOADS).solution
+
+    assert solution.shed_mva is None
+    assert solution.prices.rating_price[LEAF_BRANCH] == pytest.approx(5000, rel=1e-3)
+    assert solve_transmission(network, shortage=SHEDDING).solution.shed_mva[LEAF_BUS].real > 1
+
+
+@pytest.mark.parametrize(
+    "policy", [ShortagePolicy(30.0), replace(OVERLOADS, branch_overload_price_per_mvah=0.5)], ids=["shed", "overload"]
+)
+def test_feasible_case_uses_a_price_that_is_below_the_cost_of_redispatch(policy):
+    network = create_variant()
+    expected = solve_monolithic(network, shortage=policy)
+    solution = solve_transmission(network, shortage=policy).solution
+    assert expected.penalty_cost > 1
+    assert compute_checked_penalty(network, solution, policy) == pytest.approx(expected.penalty_cost, rel=1e-4)
+
+
+@pytest.mark.parametrize("variant", ["base", "current_limits", "all_generator_features"])
+def test_policy_does_not_change_an_ordinary_solve(variant):
+    expected, result = (solve_transmission(create_variant(variant), shortage=each) for each in (None, OVERLOADS))
+    assert (result.statistics, result.warm_start) == (expected.statistics, expected.warm_start)
+    assert result.solution.shed_mva is None
+
+
+@pytest.mark.parametrize("policy", [SHEDDING, OVERLOADS], ids=["shedding", "overloads"])
+@pytest.mark.parametrize("name", ["capacity", "load_pocket", "reactive_deficit"])
+def test_shortage_starts_continues_and_ends_from_warm_starts(name, policy):
+    ordinary, stressed = create_variant(), SHORTAGES[name]()
+    result = solve_transmission(ordinary, shortage=policy)
+    for network, iteration_limit in ((stressed, 35), (scale_loads(stressed, 1.01), 20), (ordinary, 35)):
+        result = solve_transmission(network, result.warm_start, policy)
+        assert result.statistics.warm_started and result.statistics.master_iterations <= iteration_limit
+        expected = solve_transmission(network, shortage=policy).statistics.objective
+        assert result.statistics.objective == pytest.approx(expected, rel=1e-6)
+    assert result.solution.shed_mva is None
+
+
+def test_warm_start_of_a_shortage_serves_a_grid_without_the_policy():
+    warm_start = solve_transmission(SHORTAGES["congestion"](), shortage=OVERLOADS).warm_start
+    statistics = solve_transmission(create_variant(), warm_start).statistics
+    assert statistics.objective == pytest.approx(solve_transmission(create_variant()).statistics.objective, rel=1e-7)
+
+
+def test_surplus_is_not_published():
+    with pytest.raises(InfeasibleError, match="surplus of"):
+        solve_transmission(update_rows(create_variant(), "generators", slice(None), p_min_mw=90.0), shortage=OVERLOADS)
+
+
+@pytest.mark.parametrize("base_mva", [100.0, 1000.0])
+def test_verdict_has_only_the_deficit_that_no_shedding_removes(base_mva):
+    """The leaf's load is a scheduled exchange, and the rest of the network is short too."""
+    network = update_rows(limit_generation(SHORTAGES["load_pocket"]()), "buses", LEAF_BUS, load_mw=50.0, load_mvar=0.0)
+    network = replace(network, buses=replace(network.buses, is_internal=np.arange(BUS_COUNT) == LEAF_BUS))
+    with pytest.raises(InfeasibleError, match=r"bus\.112: active power balance has a deficit of 30\.\d+ MW") as error:
+        solve_transmission(convert_to_base(network, base_mva), shortage=SHEDDING)
+    assert set(error.value.violations[""].element) <= {b"bus.112", b"branch.1"}
