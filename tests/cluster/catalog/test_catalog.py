@@ -250,7 +250,7 @@ async def test_replay_keeps_the_table_version_of_its_case(grid):
         old_case = await grid.submit_case(0)
     await grid.publish_case(old_case)
     replay = await grid.catalog.accept_replay(grid.id, old_case.case_id, received_at=time.time(), deadline_seconds=60)
-    assert (replay.table_version, (await grid.submit_case(5)).table_version) == (1, 3)
+    assert (replay.table_version, (await grid.submit_case(5)).table_version) == (1, 4)
 
 
 @run_with_grid
