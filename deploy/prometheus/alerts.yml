@@ -9,8 +9,16 @@ groups:
         annotations:
           summary: The setpoints of grid {{ $labels.grid }} are stale. `tdopf latest` gives the reason.
 
+      - alert: TdopfLoadShed
+        expr: max by (job, grid) (tdopf_latest_unserved_megawatts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The setpoints of grid {{ $labels.grid }} shed {{ $value | printf "%.4g" }} MW of load. `tdopf latest` says where and why.
+
       - alert: TdopfResultDegraded
-        expr: max by (job, grid) (tdopf_latest_degraded) == 1
+        expr: |
+          max by (job, grid) (tdopf_latest_degraded) == 1
+            unless max by (job, grid) (tdopf_latest_unserved_megawatts) > 0
         labels: {severity: warning}
         annotations:
           summary: The setpoints of grid {{ $labels.grid }} exceed normal limits. `tdopf export violations` lists them.

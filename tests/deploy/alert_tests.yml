@@ -32,6 +32,27 @@ tests:
               summary: The setpoints of grid north exceed normal limits. `tdopf export violations` lists them.
       - {eval_time: 1m, alertname: TdopfResultDegraded}
 
+  - name: a shortage ends, and an overload remains
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_latest_degraded{job="tdopf", instance="a", grid="north"}', values: 1 1}
+      - {series: 'tdopf_latest_unserved_megawatts{job="tdopf", instance="a", grid="north"}', values: 232.71 0}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TdopfLoadShed
+        exp_alerts:
+          - exp_labels: {job: tdopf, grid: north, severity: critical}
+            exp_annotations:
+              summary: The setpoints of grid north shed 232.7 MW of load. `tdopf latest` says where and why.
+      - {eval_time: 0m, alertname: TdopfResultDegraded}
+      - {eval_time: 1m, alertname: TdopfLoadShed}
+      - eval_time: 1m
+        alertname: TdopfResultDegraded
+        exp_alerts:
+          - exp_labels: {job: tdopf, grid: north, severity: warning}
+            exp_annotations:
+              summary: The setpoints of grid north exceed normal limits. `tdopf export violations` lists them.
+
   - name: a grid's first forecast fails and its second is published
     interval: 1m
     input_series:

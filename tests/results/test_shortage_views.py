@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from tdopf.formats.matpower.reader import parse_matpower
-from tdopf.formats.result.decoding import decode_transmission_solution
+from tdopf.formats.opendss.export import format_setpoint_script
+from tdopf.formats.opendss.replay import replay_setpoints
+from tdopf.formats.result.decoding import decode_feeder_solution, decode_transmission_solution
 from tdopf.formats.result.files import decode_table
 from tdopf.local.export import export_matpower
 from tdopf.model.contingency import create_operating_point
@@ -15,6 +17,7 @@ from tdopf.results.comparison import compare_results
 from tdopf.results.derived_files import derive_file
 from tdopf.verification.findings import Findings
 from tdopf.verification.transmission import check_transmission
+from testbed.grids import FEEDER_FIXTURES
 from tests.support.solved_grid import copy_solved_grid
 
 
@@ -62,3 +65,14 @@ def test_comparison_counts_a_missing_row_as_no_shedding(short):
         assert comparison["unserved_mw_change"] == sign * summary["unserved_mw"]
         assert comparison["penalty_cost_change"] == sign * summary["penalty_cost"]
         assert comparison["unmatched_row_counts"] == {}
+
+
+@pytest.mark.parametrize("name", ["passive", "loops"])
+def test_opendss_export_reproduces_a_feeder_that_sheds_load(name):
+    solved = copy_solved_grid(has_shortage=True)
+    feeder, _, bus_voltage_pu = solved.get_feeder(name)
+    solution = decode_feeder_solution(feeder, solved.assemble_files())
+    assert solution.shed_fraction > 0.2
+    script = format_setpoint_script(feeder, feeder.conditions, solution, bus_voltage_pu)
+    replay = replay_setpoints(FEEDER_FIXTURES[name], script)
+    assert replay.get_voltage_pu(feeder.circuit) == pytest.approx(solution.voltage_pu, abs=1e-6)

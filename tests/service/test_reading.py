@@ -72,9 +72,8 @@ def test_every_read_operation_matches_the_openapi_document(client, http, result)
     for path, operations in document["paths"].items():
         if "get" in operations and not path.endswith("/initial-state"):  # This grid has no ramp or move limits.
             file = "outages.parquet" if "/contingencies/" in path else "summary.json"
-            response = http.get(
-                path.format(grid="solved", time="latest", feeder="radial", file=file, base="latest", batch="b")
-            )
+            names = {"feeder": "radial", "file": file, "name": "buses", "batch": "b"}
+            response = http.get(path.format(grid="solved", time="latest", base="latest", **names))
             assert response.status_code == 200, path
             media_type = response.headers["Content-Type"].split(";")[0]
             schema = operations["get"]["responses"]["200"]["content"][media_type]["schema"]

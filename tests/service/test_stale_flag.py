@@ -15,10 +15,10 @@ from tdopf.service.application import ROUTES
 from testbed.service import INFEASIBLE_FORECAST, format_interval, publish_forecast, run_forecast, write_grid
 
 TIME = format_interval(1)
-PATH_VALUES = {"time": TIME, "base": TIME, "feeder": "radial", "file": "ders.parquet"}
+PATH_VALUES = {"name": "buses", "time": TIME, "base": TIME, "feeder": "radial", "file": "ders.parquet"}
 # Any other parameter, also one of a future route, is expected to accept ``latest``.
 OTHER_PARAMETERS = {"grid", "feeder", "file", "file_name", "kind", "limit", "wait", "deadline", "model", "scope"}
-OTHER_PARAMETERS |= {"request_id", "batch", "index", "label"}
+OTHER_PARAMETERS |= {"request_id", "batch", "index", "label", "name"}
 CASE_PARAMETERS = [
     pytest.param(route, parameter, id=f"{route.handler.__name__}-{parameter.name}")
     for route in ROUTES

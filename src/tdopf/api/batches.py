@@ -47,3 +47,5 @@ class StudySummary(Struct, frozen=True):
     violation_count: Annotated[int, Meta(description="The limits that a degraded or infeasible study exceeds.")]
     master_iterations: int | None
     reason: str | None
+    unserved_mw: Annotated[float, Meta(description="The load that the study's result sheds.")] = 0.0
+    penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0

@@ -85,3 +85,5 @@ class Comparison(FreshnessFields, frozen=True):
     unmatched_row_counts: Annotated[dict[str, int], Meta(description="By table: the rows that only one result has.")]
     added_limits: Annotated[BindingLimits, Meta(description="The limits that do not bind in the base result.")]
     removed_limits: Annotated[BindingLimits, Meta(description="The limits that bind only in the base result.")]
+    penalty_cost_change: float = 0.0
+    unserved_mw_change: float = 0.0

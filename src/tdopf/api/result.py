@@ -8,34 +8,22 @@ from functools import partial
 from itertools import cycle
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from tdopf.api.contingencies import Contingencies, ContingencyTableName
 from tdopf.api.errors import InvalidRequestError
 from tdopf.api.explanation import BranchFlows, BusPrices, Comparison
 from tdopf.api.freshness import add_freshness, format_stale_comment, get_freshness, mark_stale_files
 from tdopf.api.gateways import GatewayPool, format_path, quote_segment
+from tdopf.api.tables import TableRows
 from tdopf.api.types import EXPECTED_CASE_HEADER, BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
 from tdopf.filesystem.export_directory import write_export
+from tdopf.model.result_tables import NODES, Origin, list_tables
 
 if TYPE_CHECKING:
     import pandas
 
 T = TypeVar("T")
-
-TableName = Literal[
-    "buses",
-    "generators",
-    "boundaries",
-    "dc_lines",
-    "ders",
-    "devices",
-    "nodes",
-    "limits",
-    "violations",
-    "branches",
-    "prices",
-]
 
 _CONCURRENT_DOWNLOADS = 4
 _CONCURRENT_EXPORTS_PER_GATEWAY = 4
@@ -62,10 +50,15 @@ class Result:
     def read_file(self, file_name: str) -> bytes:
         return self._gateways.get_bytes(self._format_path(file_name))
 
-    def read_table(self, name: TableName) -> "pandas.DataFrame":
+    def read_table(self, name: str) -> "pandas.DataFrame":
+        """Return a whole table, such as "buses". ``info.tables`` lists those of this result."""
         import pandas
 
         return pandas.read_parquet(io.BytesIO(self.read_file(f"{name}.parquet")))
+
+    def list_rows(self, name: str, *, feeder: str | None = None, limit: int | None = None) -> TableRows:
+        """Return the first ``limit`` rows of a table, or of one ``feeder`` in it, with its columns' units."""
+        return self._get_view(self._format_path("tables", name), TableRows, query={"feeder": feeder, "limit": limit})
 
     def download_files(
         self, output_directory: str | PathLike[str], *, report_progress: Callable[[int, int], None] | None = None
@@ -124,7 +117,8 @@ class Result:
     def export_csv(self, output_directory: str | PathLike[str], tables: Sequence[str] = ()) -> list[Path]:
         """Write NAME.csv for each of ``tables``, by default all but "nodes", replacing another result's tables."""
         stored = [name.removesuffix(".parquet") for name in self.info.file_sizes if name.endswith(".parquet")]
-        tables = tables or [name for name in (*stored, "branches", "prices") if name != "nodes"]
+        derived = [table.name for table in list_tables(Origin.DERIVED)]
+        tables = tables or [name for name in (*stored, *derived) if name != NODES.name]
         names = [f"{quote_segment(name)}.csv" for name in tables]
         with ThreadPoolExecutor(_CONCURRENT_DOWNLOADS) as executor:
             files = dict(zip(names, executor.map(self.read_file, names), strict=True))

@@ -141,6 +141,8 @@ class Case(StalenessFields, frozen=True):
     revision: Annotated[int, Meta(description="From 1 for the corrections of a forecast.")] = 0
     warnings: Annotated[tuple[str, ...], Meta(description="About the table; only in the reply to its submission.")] = ()
     violation_count: Annotated[int, Meta(description="The rows of an infeasible case's violations.parquet.")] = 0
+    unserved_mw: Annotated[float, Meta(description="The load that the case's result sheds.")] = 0.0
+    penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
 
     def format_identity(self) -> str:
         """Return what distinguishes this case from one of the same ID in a later grid of the same name."""
@@ -175,8 +177,14 @@ class Summary(Struct, frozen=True):
     secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
     max_kkt_residual: Annotated[float | None, Meta(description="kkt_residual is a mean; this is the largest.")] = None
     held_device_count: Annotated[int, Meta(description="Devices that the solver held instead of optimizing.")] = 0
-    degraded: Annotated[bool, Meta(description="Normal limits are exceeded; violations.parquet lists them.")] = False
-    violation_count: int = 0
+    degraded: Annotated[bool, Meta(description="A normal limit is exceeded, or load is shed.")] = False
+    violation_count: Annotated[int, Meta(description="The exceeded normal limits, in violations.parquet.")] = 0
+    overloaded_branch_count: Annotated[int, Meta(description="The transmission branches among them.")] = 0
+    unserved_mw: Annotated[float, Meta(description="The shed load, in shedding.parquet.")] = 0.0
+    unserved_mw_by_cause: dict[str, float] = {}
+    penalty_cost: Annotated[float, Meta(description="$/h of shed load and overloads; not part of objective.")] = 0.0
+    security: Annotated[str | None, Meta(description="Null without security constraints.")] = None
+    look_ahead_minutes: Annotated[int | float, Meta(description="0 without a plan.")] = 0
     emergency_feeder_count: Annotated[int, Meta(description="Feeders that also exceed an emergency limit.")] = 0
     warnings: tuple[str, ...] = ()
     solve_path: Annotated[tuple[str, ...], Meta(description="stage:outcome:iterations of each solver stage.")] = ()
@@ -217,6 +225,12 @@ class Progress(FreshnessFields, frozen=True):
     iterations: tuple[IterationRecord, ...]
 
 
+class TableInfo(Struct, frozen=True):
+    name: str
+    description: str
+    is_sparse: Annotated[bool, Meta(description="It has a row only where something happens, as shedding does.")]
+
+
 class ResultInfo(FreshnessFields, frozen=True):
     """A published case, the size in bytes of each unexpired file, and how the solve went."""
 
@@ -227,6 +241,7 @@ class ResultInfo(FreshnessFields, frozen=True):
     iterations: tuple[IterationRecord, ...]
     phase_seconds: dict[str, float]
     counters: dict[str, int]
+    tables: Annotated[tuple[TableInfo, ...], Meta(description="The unexpired ones, stored or derived.")] = ()
 
 
 class DerSetpoint(Struct, frozen=True):
@@ -248,7 +263,7 @@ class DeviceSetting(Struct, frozen=True):
 
 
 class FeederSetpoints(FreshnessFields, frozen=True):
-    """One feeder's row of ``boundaries.parquet``, with its rows of ``ders.parquet`` and ``devices.parquet``."""
+    """One feeder's rows of the tables ``boundaries``, ``ders``, ``devices`` and ``shedding``."""
 
     feeder: str
     bus: int
@@ -257,6 +272,9 @@ class FeederSetpoints(FreshnessFields, frozen=True):
     q_mvar: float
     ders: tuple[DerSetpoint, ...]
     devices: tuple[DeviceSetting, ...]
+    shed_fraction: Annotated[float, Meta(description="The part of each of its loads that must be shed.")] = 0.0
+    shed_mw: Annotated[float, Meta(description="At nominal voltage.")] = 0.0
+    shedding_cause: str | None = None
 
 
 class NodeVoltage(Struct, frozen=True):

@@ -144,9 +144,9 @@ def _print_summary(client: "Client", grid: str, batch_id: str) -> None:
     for study in client.get_batch_summary(grid, batch_id):
         reason = study.reason or ""
         reason = reason if len(reason) <= _MAX_REASON_LENGTH else reason[:_MAX_REASON_LENGTH] + "…"
-        numbers = (study.objective, study.violation_count, study.master_iterations)
+        numbers = (study.objective, study.unserved_mw, study.violation_count, study.master_iterations)
         rows.append([study.label, study.case_id, study.status, *numbers, reason])
-    print_table(["Label", "Case", "Status", "Objective ($/h)", "Violations", "Iterations", "Reason"], rows)
+    print_table(["Label", "Case", "Status", "Objective ($/h)", "Shed (MW)", "Violations", "Iterations", "Reason"], rows)
 
 
 def _report_batch(client: "Client", batch: "Batch", wait: bool, as_json: bool) -> None:

@@ -120,6 +120,8 @@ def _print_comparison(comparison: "Comparison", as_json: bool) -> None:
             "Objective": f"{comparison.base_objective:,.2f} to {comparison.objective:,.2f} $/h "
             f"({comparison.objective_change:+z,.2f})",
             "Secondary cost": f"{comparison.secondary_cost_change:+z,.2f} $/h",
+            "Penalty cost": f"{comparison.penalty_cost_change:+z,.2f} $/h" if comparison.penalty_cost_change else None,
+            "Shed load": f"{comparison.unserved_mw_change:+z,.3f} MW" if comparison.unserved_mw_change else None,
             "Model": None if comparison.is_same_model else "differs; rows are matched by name or number",
             "Rows in one result only": unmatched or None,
         }

@@ -37,6 +37,7 @@ COMMAND_SECTIONS = {
         "result": ("results:show_result", "Show or download the result of one case."),
         "feeder": ("results:show_feeder", "Show the setpoints of one feeder."),
         "limits": ("results:show_binding_limits", "List the limits that bind in a result."),
+        "table": ("results:show_table", "List the rows of any table of a result, such as its shed load."),
         "branches": ("explanations:show_branch_flows", "List the most loaded branches."),
         "prices": ("explanations:show_bus_prices", "List bus prices by energy, loss and congestion."),
         "compare": ("explanations:compare_cases", "Compare the results of two cases."),

@@ -11,6 +11,7 @@ from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
 from tdopf.cli.summaries import describe_staleness, print_freshness, print_json_with_freshness, print_summary
 from tdopf.cli.terminal import print_fields, print_table, show_progress
+from tdopf.model.result_tables import TABLES_BY_NAME
 
 if TYPE_CHECKING:
     from tdopf.api.result import Result
@@ -122,6 +123,28 @@ def show_binding_limits(
     click.echo(f"{len(binding.limits)} of {binding.total_count} binding limits")
 
 
+@click.command("table")
+@click.argument("grid")
+@click.argument("name", type=click.Choice(list(TABLES_BY_NAME)), metavar="NAME")
+@time_option
+@click.option("--feeder", help="Only this feeder's rows.")
+@click.option("--limit", type=click.IntRange(min=0), default=1000, help="The largest count of rows.")
+@pass_client
+def show_table(
+    client: "Client", grid: str, name: str, time: str, feeder: str | None, limit: int, as_json: bool
+) -> None:
+    """List the first rows of the table NAME, such as shedding, in a result of GRID."""
+    result = client.get_result(grid, time)
+    table = result.list_rows(name, feeder=feeder, limit=limit)
+    if as_json:
+        print_json(table)
+        return
+    print_freshness(result.freshness)
+    names = [column.name for column in table.columns]
+    print_table(names, [[row[name] for name in names] for row in table.rows])
+    click.echo(f"{len(table.rows)} of {table.total_count} rows")
+
+
 def print_binding_limits(limits: "Sequence[BindingLimit]") -> None:
     print_table(
         ["Feeder", "Element", "Limit", "Value", "Bound", "Unit", "$/h per unit", "For the feeder"],
@@ -156,6 +179,8 @@ def _print_setpoints(setpoints: "FeederSetpoints", result: "Result") -> None:
             "Stale": describe_staleness(result.freshness),
             "Bus": f"{setpoints.bus} at {setpoints.vm_pu:.5f} pu",
             "Draw": f"{setpoints.p_mw:.4f} MW, {setpoints.q_mvar:.4f} Mvar",
+            "Shed load": setpoints.shedding_cause
+            and f"{setpoints.shed_fraction:.2%} of every load, {setpoints.shed_mw:.4f} MW ({setpoints.shedding_cause})",
         }
     )
     if setpoints.ders:

@@ -29,7 +29,7 @@ def print_json_with_freshness(value: object, freshness: "Freshness | None") -> N
 
 
 def _describe_degradation(summary: "Summary") -> str | None:
-    if not summary.degraded:
+    if not summary.violation_count:
         return None
     return (
         f"exceeded normal limits: {summary.violation_count:,}; feeders beyond their emergency limits: "
@@ -37,12 +37,19 @@ def _describe_degradation(summary: "Summary") -> str | None:
     )
 
 
+def _describe_shedding(summary: "Summary") -> str | None:
+    causes = ", ".join(cause.replace("_", " ") for cause in summary.unserved_mw_by_cause)
+    return f"{summary.unserved_mw:,.3f} MW ({causes}); see shedding.parquet" if causes else None
+
+
 def print_summary(summary: "Summary", **other_fields: object) -> None:
     fields = {
         "Grid": summary.grid,
         "Forecast time": summary.forecast_time and format_time(summary.forecast_time),
+        "Shed load": _describe_shedding(summary),
         "Degraded": _describe_degradation(summary),
         "Objective": f"{summary.objective:,.2f} $/h",
+        "Penalty cost": f"{summary.penalty_cost:,.2f} $/h" if summary.penalty_cost else None,
         "Secondary cost": f"{summary.secondary_cost:,.2f} $/h",
         "Held devices": summary.held_device_count or None,
         "Iterations": f"{summary.master_iterations} ({summary.gather_rounds} gather rounds)",
@@ -67,6 +74,7 @@ def print_case(case: "Case") -> None:
             "Status": case.status,
             "Stale": describe_staleness(get_freshness(case)),
             "Reason": case.reason,
+            "Shed load": f"{case.unserved_mw:,.3f} MW; see `tdopf result`" if case.unserved_mw else None,
             "Violated limits": f"{case.violation_count:,}; see `tdopf export violations`"
             if case.violation_count
             else None,
@@ -80,7 +88,7 @@ def print_case(case: "Case") -> None:
 
 def print_cases(cases: "list[Case]") -> None:
     print_table(
-        ["Case", "Status", "Latency (s)", "Iterations", "Objective ($/h)", "Reason"],
+        ["Case", "Status", "Latency (s)", "Iterations", "Objective ($/h)", "Shed (MW)", "Reason"],
         [
             [
                 case.case_id,
@@ -88,6 +96,7 @@ def print_cases(cases: "list[Case]") -> None:
                 case.latency_seconds and round(case.latency_seconds, 2),
                 case.master_iterations,
                 case.objective,
+                case.unserved_mw or None,
                 case.reason,
             ]
             for case in cases

@@ -61,10 +61,6 @@ class ResultTable:
         return f"{self.name}.parquet"
 
     @property
-    def is_digested(self) -> bool:
-        return self.origin in (Origin.SOLUTION, Origin.FEEDER_SOLUTION)
-
-    @property
     def columns(self) -> tuple[ResultColumn, ...]:
         """Those of the file. If each part contributes its own rows, the first names their feeder."""
         has_parts = self.origin in (Origin.FEEDER_SOLUTION, Origin.RELEASE_CHECK)

@@ -1,6 +1,7 @@
 """The warnings in a result's summary: what an operator should know about a result that passed the release check."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from typing import Any
 
 import numpy as np
 
@@ -13,19 +14,21 @@ _LISTED_ELEMENT_COUNT = 5
 
 
 def list_result_warnings(
-    network: TransmissionNetwork,
-    solution: TransmissionSolution,
-    shedding: Columns | None = None,
-    overloads: Columns | None = None,
+    network: TransmissionNetwork, solution: TransmissionSolution, overloads: Columns | None = None
 ) -> list[str]:
-    warnings = [*_describe_shedding(shedding), *_describe_overloads(overloads), *describe_unserved_load(network)]
+    warnings = [*_describe_overloads(overloads), *describe_unserved_load(network)]
     if (has_no_price := np.isnan(solution.price_per_mwh)).any():
         numbers = format_bus_numbers(network.buses.number[has_no_price])
         warnings.append(f"price_per_mwh is null at bus {numbers}, because the optimum does not determine it")
     return warnings
 
 
-def _describe_shedding(shedding: Columns | None) -> Iterator[str]:
+def get_shedding_description(summary: Mapping[str, Any]) -> str | None:
+    return "; ".join(summary["warnings"][: len(summary["unserved_mw_by_cause"])]) or None
+
+
+def describe_shedding(shedding: Columns | None) -> Iterator[str]:
+    """Yield one sentence per cause. These are the first of a summary's warnings."""
     if shedding is None:
         return
     for cause in dict.fromkeys(shedding["cause"].tolist()):

@@ -28,6 +28,7 @@ from tdopf.service.handlers import (
     monitoring,
     requests,
     results,
+    tables,
     tokens,
 )
 from tdopf.service.latest import get_request_freshness, resolve_latest
@@ -45,6 +46,7 @@ ROUTES = (
     *contingencies.ROUTES,
     *explanations.ROUTES,
     *results.ROUTES,
+    *tables.ROUTES,
     *feeders.ROUTES,
     *cases.ROUTES,
     *batches.ROUTES,

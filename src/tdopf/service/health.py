@@ -127,7 +127,11 @@ class HealthProbe:
         now, served = CLUSTER_CLOCK.get_time(), [grid for grid in records if grid.name not in listed.errors]
         problems = [*listed.errors.values(), *_find_grid_problems(grids), *_find_stopped_grids(served, now)]
         problems += [*collection.find_problems(), *_find_missing_voters(self._context.config, members)]
-        return grids, problems, [*_find_outdated_models(records), *_find_stale_grids(served, now)]
+        return (
+            grids,
+            problems,
+            [*_find_outdated_models(records), *_find_stale_grids(served, now), *_find_shortages(served)],
+        )
 
 
 def _find_missing_voters(config: ClusterConfig, members: list[Json]) -> Iterator[str]:
@@ -156,6 +160,12 @@ def _find_stale_grids(grids: list[GridRecord], now: float) -> Iterator[str]:
                 yield f"the newest forecast of grid {grid.name}, {failure.case_id}, is infeasible"
         elif grid.latest and (reason := get_stale_reason(grid, grid.latest.case, now)):
             yield f"the latest result of grid {grid.name} is stale: {reason}"
+
+
+def _find_shortages(grids: list[GridRecord]) -> Iterator[str]:
+    for grid in grids:
+        if grid.latest and (description := grid.latest.case.shedding_description):
+            yield f"in the latest result of grid {grid.name}, {description}"
 
 
 def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:

@@ -14,7 +14,9 @@ from tdopf.service.views import describe_case
 GRID_GAUGES = {
     "pending_cases": "Cases that are queued or solving.",
     "latest_stale": "1 if the latest result is stale.",
-    "latest_degraded": "1 if the latest result exceeds a normal limit.",
+    "latest_degraded": "1 if the latest result exceeds a normal limit or sheds load.",
+    "latest_unserved_megawatts": "The load that the latest result sheds.",
+    "latest_penalty_dollars_per_hour": "The price of the latest result's shed load and branch overloads.",
     "latest_published_timestamp_seconds": "When the latest result was published.",
     "latest_latency_seconds": "From the arrival of the latest published forecast to its publication.",
     "latest_deadline_seconds": "The deadline of the latest published forecast.",
@@ -104,7 +106,9 @@ def _collect_grid_values(grid: GridRecord, health: ClusterHealth, now: float) ->
         case = grid.latest.case
         values |= {
             "latest_stale": get_stale_reason(grid, case, now) is not None,
-            "latest_degraded": case.violation_count > 0,
+            "latest_degraded": case.violation_count > 0 or case.shedding_description is not None,
+            "latest_unserved_megawatts": case.unserved_mw,
+            "latest_penalty_dollars_per_hour": case.penalty_cost,
             "latest_published_timestamp_seconds": case.finished_at,
             "latest_latency_seconds": describe_case(case).latency_seconds,
             "latest_deadline_seconds": case.deadline_seconds,

@@ -14,9 +14,10 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.codec import decode_value
 from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.formats.result.files import split_table_by_feeder
+from tdopf.model.result_tables import BOUNDARIES, DERS, DEVICES, SHEDDING
 from tdopf.service.limits import Quota
 
-_FEEDER_TABLES = ("boundaries", "ders", "devices")
+_SETPOINT_TABLES = (BOUNDARIES, DERS, DEVICES, SHEDDING)
 
 
 class ResultReader:
@@ -35,10 +36,10 @@ class ResultReader:
 
     async def _split_feeder_tables(self, case: CaseRecord) -> dict[str, dict[str, pa.Table]]:
         """Return the rows by table name and by feeder."""
-        files = await asyncio.gather(
-            *(self._catalog.read_result_file(case, f"{name}.parquet") for name in _FEEDER_TABLES)
-        )
-        return await asyncio.to_thread(dict, zip(_FEEDER_TABLES, map(split_table_by_feeder, files), strict=True))
+        stored = (await self._catalog.read_result_manifest(case)).files
+        names = {table.name: table.file_name for table in _SETPOINT_TABLES if table.file_name in stored}
+        files = await asyncio.gather(*(self._catalog.read_result_file(case, name) for name in names.values()))
+        return await asyncio.to_thread(dict, zip(names, map(split_table_by_feeder, files), strict=True))
 
     @asynccontextmanager
     async def open_file(self, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:

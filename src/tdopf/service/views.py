@@ -64,4 +64,6 @@ def describe_case(case: CaseRecord) -> Case:
         master_iterations=case.master_iterations,
         revision=case.revision,
         violation_count=case.violation_count,
+        unserved_mw=case.unserved_mw,
+        penalty_cost=case.penalty_cost,
     )

@@ -44,9 +44,10 @@ def format_setpoint_script(
 ) -> str:
     """Return the commands that take the feeder's compiled model to ``solution``.
 
-    ``conditions`` includes the forecast, and ``bus_voltage_pu`` is the voltage of the transmission bus.
+    ``conditions`` has the forecast's whole loads, and ``bus_voltage_pu`` is the voltage of the transmission bus.
     Encode the script with ``errors="surrogateescape"``, so that the names of a Windows-1252 model keep their bytes.
     """
+    conditions = conditions.shed_load(solution.shed_fraction)
     return restore_spellings(_format_script(feeder, conditions, solution, bus_voltage_pu), feeder.circuit.spellings)
 
 

@@ -151,6 +151,8 @@ async def get_batch_summary(gateway: Gateway, grid: GridName, batch: BatchId) ->
             violation_count=case.violation_count,
             master_iterations=case.master_iterations,
             reason=case.reason,
+            unserved_mw=case.unserved_mw,
+            penalty_cost=case.penalty_cost,
         )
         for case in cases
     ]

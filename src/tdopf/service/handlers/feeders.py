@@ -8,6 +8,7 @@ from tdopf.api.types import FeederSetpoints, VoltageProfile
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.result.files import decode_table
+from tdopf.model.result_tables import BOUNDARIES, DERS, DEVICES, SHEDDING, ResultTable
 from tdopf.model.solution import FeederSolution
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, FeederName, GridName
@@ -22,7 +23,7 @@ _PATH = "/v1/grids/{grid}/results/{time}/feeders/{feeder}"
 
 @ROUTES.add("GET", _PATH, Access.READ, other_statuses=(410,))
 async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> FeederSetpoints:
-    """Get one feeder's boundary values, DER setpoints and device settings."""
+    """Get one feeder's boundary values, DER setpoints, device settings and shed load."""
     case = await gateway.find_result(grid, time)
     await gateway.inputs.find_feeder_index(case, feeder)
     return await _read_setpoints(gateway, case, feeder.lower())
@@ -51,6 +52,7 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
         der_p_kw=np.array([der.p_kw for der in setpoints.ders]),
         der_q_kvar=np.array([der.q_kvar for der in setpoints.ders]),
         device_setting=np.array([device.setting for device in setpoints.devices]),
+        shed_fraction=setpoints.shed_fraction,
     )
     script = await gateway.compute_view(format_setpoint_script, model, conditions, solution, setpoints.vm_pu)
     body = script.encode(errors="surrogateescape")
@@ -62,8 +64,11 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
 async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:
     tables = await gateway.results.read_feeder_tables(case)
 
-    def list_rows(table_name: str) -> list[dict[str, object]]:
-        return tables[table_name][feeder_name].to_pylist() if feeder_name in tables[table_name] else []
+    def list_rows(table: ResultTable) -> list[dict[str, object]]:
+        rows = tables.get(table.name, {}).get(feeder_name)
+        return [] if rows is None else rows.to_pylist()
 
-    (boundary,), ders, devices = map(list_rows, ("boundaries", "ders", "devices"))
-    return msgspec.convert(boundary | {"ders": ders, "devices": devices}, FeederSetpoints)
+    (fields,), ders, devices, shedding = map(list_rows, (BOUNDARIES, DERS, DEVICES, SHEDDING))
+    for row in shedding:
+        fields |= {"shed_fraction": row["fraction"], "shed_mw": row["p_mw"], "shedding_cause": row["cause"]}
+    return msgspec.convert(fields | {"ders": ders, "devices": devices}, FeederSetpoints)

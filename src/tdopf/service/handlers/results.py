@@ -19,6 +19,7 @@ from tdopf.api.types import (
     LatestSummary,
     ResultInfo,
     Summary,
+    TableInfo,
     format_latest_etag,
 )
 from tdopf.cluster.catalog.catalog import Latest
@@ -35,6 +36,7 @@ from tdopf.formats.result.files import (
 )
 from tdopf.formats.result.violations import encode_violations
 from tdopf.local import export
+from tdopf.model.result_tables import RESULT_TABLES, Origin
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.latest import record_freshness
@@ -86,14 +88,20 @@ async def get_result(gateway: Gateway, grid: GridName, time: CaseName) -> Result
     case = await gateway.find_result(grid, time)
     manifest = await gateway.catalog.read_result_manifest(case)
     expired_files = (NODES_FILE,) if case.nodes_expired else ()
+    file_sizes = {name: stored.size for name, stored in manifest.files.items() if name not in expired_files}
     return ResultInfo(
         case=describe_case(case),
         summary=msgspec.convert(manifest.summary, Summary),
-        file_sizes={name: stored.size for name, stored in manifest.files.items() if name not in expired_files},
+        file_sizes=file_sizes,
         expired_files=expired_files,
         iterations=convert_record(manifest.iterations, tuple[IterationRecord, ...]),
         phase_seconds=manifest.phase_seconds,
         counters=manifest.counters,
+        tables=tuple(
+            convert_record(table, TableInfo)
+            for table in RESULT_TABLES
+            if table.origin is Origin.DERIVED or table.file_name in file_sizes
+        ),
     )
 
 
@@ -189,14 +197,14 @@ async def get_result_file(
     """
     case, is_csv = await gateway.find_result(grid, time), file.endswith(".csv")
     source = f"{file.removesuffix('.csv')}.parquet" if is_csv else file
-    async with _open_file(gateway, case, source) as data:
+    async with open_result_file(gateway, case, source) as data:
         if is_csv:
             return await _send_csv(gateway, request, data)
         return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
 
 
 @asynccontextmanager
-async def _open_file(gateway: Gateway, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:
+async def open_result_file(gateway: Gateway, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:
     if file_name in DERIVED_FILES:
         yield await gateway.derived_files.read_file(case, file_name)
     else:

@@ -29,7 +29,8 @@ const lastArguments = new Map();
 
 /** Call `render(...values)`, unless its last call had identical values. */
 export function renderIfChanged(render, ...values) {
-  if (lastArguments.get(render)?.every((value, index) => value === values[index])) return;
+  const last = lastArguments.get(render);
+  if (last?.length === values.length && last.every((value, index) => value === values[index])) return;
   lastArguments.set(render, values);
   render(...values);
 }

@@ -8,6 +8,7 @@ import { renderConnection, renderGridSelection, renderModel } from "./panels/hea
 import { renderHealth } from "./panels/health.js";
 import { renderLatest } from "./panels/latest.js";
 import { renderBindingLimits, renderBranches, renderViolations } from "./panels/limits.js";
+import { renderSparseTables } from "./panels/tables.js";
 import { QuerySet } from "./queries.js";
 import { getSelection, setSelection } from "./selection.js";
 import { readState } from "./state.js";
@@ -34,20 +35,23 @@ function updatePage() {
 }
 
 function renderPanels(state) {
-  const { grid, feeders, feeder } = state;
+  const { grid, feeders, feeder, sparseTables = [] } = state;
   for (const card of getElement("dashboard").querySelectorAll(".card")) {
     const isHealth = card.id === "health";
     card.hidden = !isHealth && !grid;
     card.classList.toggle("outdated", isHealth ? Boolean(state.healthFailure) : state.gridFailures.length > 0);
   }
-  // The violations of a failed forecast or a degraded result replace the flows.
+  // The violations of a failed forecast or a degraded result, and its shed load, replace the flows.
   getElement(state.failedCase?.violation_count || state.latest?.violation_count ? "branches" : "violations").hidden = true;
+  getElement("tables").hidden ||= sparseTables.length === 0;
+  getElement("branches").hidden ||= sparseTables.length > 0;
   getElement("contingencies").hidden ||= state.screening === null;
   renderLatest(state);
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
   renderIfChanged(renderModel, state.model, grid?.model.number);
   renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder, state.ratingLimits);
   renderIfChanged(renderContingencies, state.screening);
+  renderIfChanged(renderSparseTables, ...sparseTables);
   renderIfChanged(renderBranches, state.branches);
   renderIfChanged(renderViolations, state.failedCase, state.failureViolations, state.latest, state.resultViolations);
   renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints, state.latest);

@@ -7,6 +7,7 @@ const SOLVING_REFRESH_MS = 250;
 const HEALTH_REFRESH_MS = 3000;
 const MAX_ROW_COUNT = 10000;
 const BRANCH_COUNT = 50;
+const SPARSE_ROW_COUNT = 1000;
 const CONTINGENCY_ROW_COUNT = 1000;
 
 /** Return the values for the panels, and the failures of the queries for the grid and for the cluster's health. */
@@ -64,6 +65,9 @@ function readGrid(read, grid, caseKind) {
     progressCase: progressCases?.find((item) => item.case_id === progress.case_id),
     cases: poll(caseKind),
     model: models?.find((item) => item.number === modelNumber),
+    sparseTables: (result?.tables ?? []).filter((table) => table.is_sparse).map((table) => (
+      readResult(["tables", table.name], { parameters: { limit: SPARSE_ROW_COUNT } })
+    )).filter((reply) => reply?.total_count),
     transmissionLimits: readLimits(""),
     branches: readResult(["branches"], { parameters: { limit: BRANCH_COUNT } }),
     screening: !grid.policy.screens_contingencies ? null : readResult(["contingencies"], {

@@ -51,6 +51,7 @@ from tdopf.model.forecast import Forecast
 from tdopf.model.forecast_time import format_time
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
 from tdopf.results.pipeline import AssembledResult, TransmissionResult
+from tdopf.results.warnings import get_shedding_description
 from tdopf.solver.interface import FeederStateLostError, InfeasibleError, IterationReport, MasterResult, SolveError
 
 logger = logging.getLogger(__name__)
@@ -298,6 +299,9 @@ class CaseRunner:
                 objective=manifest.summary["objective"],
                 master_iterations=manifest.summary["master_iterations"],
                 violation_count=manifest.summary["violation_count"],
+                unserved_mw=manifest.summary["unserved_mw"],
+                penalty_cost=manifest.summary["penalty_cost"],
+                shedding_description=get_shedding_description(manifest.summary),
             )
 
         await self._owner.end_case(mark_published, solve_id, warm_state)

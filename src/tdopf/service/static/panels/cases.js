@@ -17,6 +17,7 @@ function createStatusBadge(item, cases = []) {
     other.status === "published" && other.forecast_time === item.forecast_time && other.revision > item.revision
   );
   if (item.status === "published" && cases.some(isCorrection)) return createBadge("replaced", "neutral");
+  if (item.status === "published" && item.unserved_mw) return createBadge("load shed", "bad");
   if (item.status === "published" && item.violation_count) return createBadge("degraded", "warning");
   return createBadge(formatIdentifier(item.status), STATUS_COLORS[item.status]);
 }

@@ -7,12 +7,13 @@ import { formatCaseId, formatNumber, joinNotes } from "../format.js";
 const describeNode = (node) => `${formatNumber(node.vm_pu, 4)} pu at ${node.node}`;
 const describeBand = (node) => [node.voltage_min_pu, node.voltage_max_pu].map((bound) => formatNumber(bound, 3) ?? "∞").join(" to ");
 
-function describeFeeder(nodes, { p_mw, q_mvar, bus, devices }) {
+function describeFeeder(nodes, { p_mw, q_mvar, bus, devices, shed_fraction }) {
   const byVoltage = nodes.toSorted((a, b) => a.vm_pu - b.vm_pu);
   const heldNames = devices.filter((device) => device.held).map((device) => device.element);
   return joinNotes(
     nodes.length && `Lowest ${describeNode(byVoltage[0])} · highest ${describeNode(byVoltage.at(-1))}`,
     `draws ${formatNumber(p_mw, 2)} MW, ${formatNumber(q_mvar, 2)} Mvar at bus ${bus}`,
+    shed_fraction && `sheds ${formatNumber(100 * shed_fraction, 1)}% of its load`,
     heldNames.length && `held: ${heldNames.join(", ")}`,
   );
 }

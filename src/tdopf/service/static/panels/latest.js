@@ -12,13 +12,15 @@ function describeDegradation(latest, violations) {
   const counts = joinNotes(
     `exceeded normal limits: ${formatNumber(latest.violation_count)}`,
     `feeders beyond their emergency limits: ${formatNumber(latest.emergency_feeder_count)}`,
-    violations && `feeders: ${formatFeederNames(violations)}`,
+    latest.overloaded_branch_count && `overloaded branches: ${formatNumber(latest.overloaded_branch_count)}`,
+    violations && formatFeederNames(violations) && `feeders: ${formatFeederNames(violations)}`,
   );
   return [`Degraded: ${counts}`, getDegradedColor(latest)];
 }
 
 function describeState(latest, failedCase, isOutdated) {
   if (isOutdated) return ["unknown", "bad"];
+  if (latest?.unserved_mw && !latest.stale) return ["load shed", "bad"];
   if (latest?.degraded && !latest.stale) return ["degraded", getDegradedColor(latest)];
   if (latest) return latest.stale ? ["stale", failedCase ? "bad" : "warning"] : ["fresh", "good"];
   if (latest === undefined) return ["loading", "neutral"];
@@ -29,10 +31,12 @@ function listAlerts({ latest, failedCase, resultViolations }) {
   if (latest === null && failedCase) {
     return [[`No result: forecast ${formatCaseId(failedCase.case_id)}, ${formatIdentifier(failedCase.status)}: ${failedCase.reason}`, "bad"]];
   }
+  const causeCount = Object.keys(latest?.unserved_mw_by_cause ?? {}).length;  // The first warnings describe one each.
   return [
     ...(latest?.stale ? [[`Stale: ${latest.stale_reason}`, failedCase ? "bad" : "warning"]] : []),
-    ...(latest?.degraded ? [describeDegradation(latest, resultViolations)] : []),
-    ...(latest?.warnings ?? []).map((warning) => [`Warning: ${warning}`, "warning"]),
+    ...(latest?.warnings ?? []).slice(0, causeCount).map((warning) => [`Shortage: ${warning}`, "bad"]),
+    ...(latest?.violation_count ? [describeDegradation(latest, resultViolations)] : []),
+    ...(latest?.warnings ?? []).slice(causeCount).map((warning) => [`Warning: ${warning}`, "warning"]),
   ];
 }
 
@@ -51,6 +55,7 @@ function createFigures({ latest, result, transmissionLimits, screening }) {
   const { value, color } = describeScreening(screening);
   return [
     createFigure("age", "Age", result && formatAge(result.case), "", latest.stale ? "bad" : ""),
+    ...(latest.unserved_mw ? [createFigure("unserved", "Shed load", formatNumber(latest.unserved_mw, 2), "MW", "bad")] : []),
     createCountFigure("congestion-count", "Congested branches", countCongestedBranches(transmissionLimits), "warning"),
     createFigure("outage-count", "Insecure outages", value, "", color || ""),
     createCountFigure("held-count", "Held devices", latest.held_device_count, "warning"),
@@ -62,6 +67,7 @@ function createFigures({ latest, result, transmissionLimits, screening }) {
 function describeSolve(latest) {
   return joinNotes(
     latest.revision && `Correction ${latest.revision}`,
+    latest.penalty_cost && `Penalties ${formatNumber(latest.penalty_cost)} $/h`,
     `${latest.master_iterations} iterations, ${latest.warm_started ? "warm" : "cold"}`,
     `${formatNumber(latest.solve_seconds, 2)} s`,
     `boundary mismatch ${latest.max_boundary_mismatch_pu.toExponential(1)} pu`,
