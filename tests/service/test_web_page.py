@@ -278,6 +278,29 @@ def test_screening_is_shown_once_it_completes(cluster, client, crowded_grid, pag
     expect(rows.first.locator("td")).to_have_text([worst.outage, worst.element, f"{worst.value:.1f}", "35 MVA"])
 
 
+def test_shed_load_is_shown_until_the_shortage_ends(cluster, client, page, tmp_path):
+    client.add_grid(write_grid(tmp_path, "short", shortage={"branch_overload_price_per_mvah": 5000}))
+    client.update_policy("short", screens_contingencies=True)
+    result = publish_forecast(client, "short", 0, b"feeder,element,scale,rating_mva\n,bus.*,3,\n,branch.1,,50\n")
+    page.set_viewport_size(WALL_DISPLAY)
+    open_dashboard(page, cluster, "short")
+    expect(page.locator("#latest-state")).to_have_text("load shed")
+    expect(page.locator("#unserved")).to_have_text(f"{result.summary.unserved_mw:.2f}MW")
+    expect(page.locator("#latest-alerts")).to_contain_text(f"Shortage: {result.summary.warnings[0]}")
+    expect(page.locator("#latest-alerts")).to_contain_text("overloaded branches: 1")
+    expect(page.locator("#cases tbody")).to_contain_text("load shed")
+    expect(page.locator("#tables-title")).to_have_text("Shedding")
+    shedding, rows = result.read_table("shedding"), page.locator("#tables tbody tr")
+    expect(rows).to_have_count(len(shedding))
+    expect(rows.first).to_contain_text(f"{shedding.bus[0]}{shedding.p_mw[0]:.4g}")
+    expect(page.locator("#violations tbody")).to_contain_text("branch.1")
+    expect(page.locator("#contingencies tbody").first).to_be_visible()
+    assert list_clipped_elements(page) == []
+    publish_forecast(client, "short", 1)
+    expect(page.locator("#latest-state")).to_have_text("fresh")
+    expect(page.locator("#tables")).to_be_hidden()
+
+
 def test_wall_display_shows_every_panel_legibly(cluster, crowded_grid, page):
     page.set_viewport_size(WALL_DISPLAY)
     open_loaded_dashboard(page, cluster, crowded_grid, "w" * 100)

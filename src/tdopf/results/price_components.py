@@ -47,7 +47,10 @@ def label_ac_islands(network: TransmissionNetwork) -> IntegerArray:
 
 
 def compute_branch_prices(network: TransmissionNetwork, solution: TransmissionSolution, limits: Columns) -> FloatArray:
-    """Return [($/MWh, $/Mvarh), bus]: the part of each price above the reference bus's that branch limits cause."""
+    """Return [($/MWh, $/Mvarh), bus]: the part of each price above the reference bus's that branch limits cause.
+
+    It excludes the marginal losses, which multiply any upstream price without bound near a voltage collapse.
+    """
     assert solution.prices is not None
     flows, count = _TerminalFlows(network, solution), len(network.buses.number)
     power = flows.own + flows.mutual
@@ -65,7 +68,8 @@ def compute_branch_prices(network: TransmissionNetwork, solution: TransmissionSo
         + np.bincount(flows.far, by_far_voltage, count),
     )
     is_regulated = _find_regulated_buses(network, limits)
-    return _solve_adjoint(network, flows.build_jacobian(), is_regulated, gradient).reshape(2, count)
+    prices = _solve_adjoint(network, flows.build_jacobian(), is_regulated, gradient).reshape(2, count)
+    return prices / np.maximum(abs(_compute_delivery_factors(network, solution, is_regulated)), 1.0)
 
 
 def _find_regulated_buses(network: TransmissionNetwork, limits: Columns) -> BoolArray:

@@ -1,0 +1,75 @@
+"""A grid with [shortage] on a running cluster."""
+
+import pandas
+import pytest
+
+from tdopf.formats.matpower.reader import parse_matpower
+from testbed.cluster import wait_until
+from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
+
+SHORTAGE = b"feeder,element,scale\n,bus.*,2.5\n"  # 325 MW at the buses, for generators of 300 MW.
+
+
+@pytest.fixture
+def grid_directory(tmp_path):
+    return write_grid(tmp_path / "grid", tmp_path.name[-40:], shortage={"branch_overload_price_per_mvah": 5000})
+
+
+@pytest.fixture
+def grid(client, grid_directory):
+    return client.add_grid(grid_directory).grid.name
+
+
+def test_shortage_is_published_and_flagged_until_it_ends(cluster, client, http, grid, grid_directory, tmp_path):
+    def read_gauge(name):
+        prefix = f'tdopf_latest_{name}{{grid="{grid}"}} '
+        return next(
+            float(line.split()[1]) for line in http.get("/metrics").text.splitlines() if line.startswith(prefix)
+        )
+
+    def list_warnings():
+        return [warning for warning in client.get_health().warnings if f"grid {grid}, " in warning]
+
+    client.update_policy(grid, screens_contingencies=True)
+    result = publish_forecast(client, grid, 0, SHORTAGE)
+    latest, shedding = client.get_latest(grid), result.read_table("shedding")
+    assert (latest.degraded, latest.stale, latest.violation_count) == (True, False, 0)
+    assert 25 < latest.unserved_mw == result.case.unserved_mw == pytest.approx(shedding.p_mw.sum())
+    assert latest.penalty_cost == result.case.penalty_cost == pytest.approx(10_000 * latest.unserved_mw)
+    assert latest.unserved_mw_by_cause == {"capacity": pytest.approx(latest.unserved_mw)}
+    assert client.list_violations(grid, format_interval(0)).total_count == len(result.read_table("violations")) == 0
+    assert (read_gauge("degraded"), read_gauge("unserved_megawatts")) == (1, latest.unserved_mw)
+    assert f"(cause: capacity): {shedding.p_mw[0]:.4g} MW at bus {shedding.bus[0]}" in wait_until(list_warnings)[0]
+
+    connection = "--url", cluster.urls[0], "--token", cluster.tokens.admin
+    assert f"{latest.unserved_mw:.3f} MW (capacity)" in run_tdopf("latest", grid, *connection)
+    assert "shedding.csv" in {path.name for path in result.export_csv(tmp_path / "csv")}
+    assert pandas.read_csv(tmp_path / "csv" / "shedding.csv").p_mw.tolist() == pytest.approx(shedding.p_mw.tolist())
+    load_mw = parse_matpower(result.export_matpower(), "export").buses.load_mw.sum()
+    assert load_mw + result.list_branch_flows().loss_mw == pytest.approx(300, abs=1e-3)
+    assert result.get_contingencies(wait=120).status == "completed"
+
+    (tmp_path / "forecast.csv").write_bytes(SHORTAGE)
+    options = ("--forecast", tmp_path / "forecast.csv", "--json")
+    result.download_files(tmp_path / "downloaded")
+    assert run_tdopf("verify", grid_directory, tmp_path / "downloaded", *options)["passed"]
+    local = run_tdopf("solve", grid_directory, "--output", tmp_path / "local", *options)
+    assert local["unserved_mw"] == pytest.approx(latest.unserved_mw, rel=1e-5)
+
+    ordinary = publish_forecast(client, grid, 1)
+    assert not ordinary.summary.degraded and ordinary.read_table("shedding").empty
+    assert ordinary.compare_with(result).unserved_mw_change == -latest.unserved_mw
+    assert (read_gauge("degraded"), read_gauge("unserved_megawatts")) == (0, 0)
+    wait_until(lambda: not list_warnings())
+    replay = wait_for_result(client, client.replay_case(grid, format_interval(0)))
+    assert replay.summary.unserved_mw == pytest.approx(latest.unserved_mw, rel=1e-5)
+
+
+def test_studies_and_batches_report_their_shed_load(client, http, grid):
+    study = wait_for_result(client, client.submit_study(grid, SHORTAGE))
+    batch = client.wait_for_batch(client.submit_batch(grid, [encode_forecast(), SHORTAGE]))
+    rows = client.get_batch_summary(grid, batch.batch_id)
+    assert [row.unserved_mw for row in rows] == pytest.approx([0, study.summary.unserved_mw], rel=1e-5)
+    assert [row.penalty_cost for row in rows] == pytest.approx([0, study.summary.penalty_cost], rel=1e-5)
+    header = http.get(f"/v1/grids/{grid}/batches/{batch.batch_id}/summary.csv").text.splitlines()[0]
+    assert header.endswith(",reason,unserved_mw,penalty_cost")
