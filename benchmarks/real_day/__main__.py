@@ -5,8 +5,8 @@
     python -m benchmarks.real_day --feeders 200 --case case2312_goc --local --hours 6-8 17.5-19
     PYTHONPATH=OTHER_CHECKOUT/src python -m benchmarks.real_day
 
-The as-found day has the feeders' own ratings, 0.95-1.05 pu, emergency limits, six more utility models, a line outage
-and a generator trip.
+The as-found day has the feeders' own ratings, 0.95-1.05 pu, emergency limits, load shedding, six more utility models,
+a line outage and a generator trip.
 
 Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
 after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
@@ -24,6 +24,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +34,8 @@ from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealD
 
 _GRID_OPTIONS = ("feeders", "case", "seed", "load_floor", "secondary_cost_scale", "month")
 _MAX_LISTED_FAILURES, _MAX_REASON_LENGTH = 6, 130
+# Whether the preceding interval and the present one shed load.
+_SHORTAGE_STEPS = {"new": (False, True), "continuing": (True, True), "ended": (True, False)}
 
 
 @dataclass
@@ -54,6 +57,10 @@ class Sample:
     def iteration_count(self) -> float:
         return self.summary.get("master_iterations", math.inf)
 
+    @property
+    def unserved_mw(self) -> float:
+        return self.summary.get("unserved_mw", 0.0)
+
 
 def parse_hours(text: str) -> range:
     start, stop = (round(float(hour) * INTERVALS_PER_HOUR) for hour in text.split("-"))
@@ -66,7 +73,7 @@ def write_grid(directory: Path, options: argparse.Namespace) -> None:
     """Write the grid with this checkout's tdopf, whichever version PYTHONPATH selects for the measurement."""
     values = {name.replace("_", "-"): getattr(options, name) for name in _GRID_OPTIONS}
     arguments = [f"--{name}={value}" for name, value in values.items() if value is not None]
-    arguments += ["--as-found"] * options.as_found
+    arguments += ["--as-found"] * options.as_found + ["--without-shortage"] * options.without_shortage
     root = Path(__file__).resolve().parents[2]
     environment = os.environ | {"PYTHONPATH": f"{root}:{root / 'src'}"}
     subprocess.run([sys.executable, "-m", "testbed.real_day", directory, *arguments], env=environment, check=True)
@@ -104,6 +111,8 @@ def format_sample(sample: Sample) -> str:
         f"{'warm' if sample.summary['warm_started'] else 'cold'} {sample.summary['objective']:14.2f} $/h  "
         f"{sample.operations.get('tap steps', 0)} tap steps  {' '.join(sample.summary['solve_path'])}"
     )
+    if sample.unserved_mw:
+        details += f"  {sample.unserved_mw:.2f} MW shed"
     return f"{sample.time} {sample.elapsed_seconds:7.2f} s  {details}"
 
 
@@ -119,6 +128,12 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
     for phase in dict.fromkeys(phase for sample in warm for phase in sample.phase_seconds):
         seconds = (sample.phase_seconds[phase] for sample in warm if phase in sample.phase_seconds)
         report[f"warm phase: {phase}, s"] = summarize_values(seconds)
+    if any(sample.unserved_mw for sample in samples):
+        report["unserved MWh"] = sum(sample.unserved_mw for sample in samples) / INTERVALS_PER_HOUR
+        steps = [(last, sample) for last, sample in pairwise(samples) if not sample.is_cold]
+        for kind, states in _SHORTAGE_STEPS.items():
+            group = [sample for last, sample in steps if (last.unserved_mw > 0, sample.unserved_mw > 0) == states]
+            report[f"iterations of {kind} shortages"] = summarize_values(sample.iteration_count for sample in group)
     report["core-seconds per warm interval"] = summarize_values(sample.core_seconds for sample in warm)
     report["warm starts abandoned"] = sum(not sample.summary["warm_started"] for sample in warm if sample.summary)
     operations: Counter[str] = Counter()
@@ -145,6 +160,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true", help="run the as-found day")
+    parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
     parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
     parser.add_argument("--month", type=int, help="of rts_gmlc's series: 1, 4, 8 or 10; default 8")
     parser.add_argument("--grid-dir", type=Path, help="keep the grid here; if it exists, use it as it is")

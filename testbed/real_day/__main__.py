@@ -18,6 +18,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true")
+    parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
     parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
     parser.add_argument("--seed", type=int, default=7)
     parser.add_argument("--month", type=int, default=8, help="of rts_gmlc's series")
@@ -26,6 +27,8 @@ def main():
     parser.add_argument("--forecasts", action="store_true", help="also write forecasts/, with batteries half charged")
     options = parser.parse_args()
     directory, arguments = options.directory, {"seed": options.seed} | (AS_FOUND_OPTIONS if options.as_found else {})
+    if options.without_shortage:
+        arguments.pop("shortage", None)
     if options.secondary_cost_scale is not None:
         arguments["secondary_cost_scale"] = options.secondary_cost_scale
     if options.case == "rts_gmlc":

@@ -9,4 +9,5 @@ AS_FOUND_OPTIONS = {
     "voltage_min_pu": 0.95,
     "voltage_max_pu": 1.05,
     "emergency_limits": {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.5},
+    "shortage": {},  # The evening peak can exceed what the network delivers.
 }
