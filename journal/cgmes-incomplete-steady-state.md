@@ -8,7 +8,7 @@ position instead of the stated one. Nothing warned.
 **Cause.** pypowsybl skips an object's whole SSH entry if one mandatory property is missing. The import checked only for `p`.
 
 **Fix.** The import refuses such an entry and names the missing property, unless skipping it changes nothing: the equipment is
-disconnected or dispatched, or the stated value is the normal one.
+disconnected or dispatched, or the stated value is 0. Tap steps and sections are [read from the archive](cgmes-electrical-values.md) instead.
 
 **Cost.** Such a file must be completed. None of 26 public conformity and ReliCapGrid models is refused for it.
 

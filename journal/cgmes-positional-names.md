@@ -11,6 +11,12 @@ return, and joined buses are one bus.
 
 **Fix.** A name is refused if it means another row when open bays are not counted, or is among several rows of joined buses. A single row has
 a name with each of the joined numbers. Counting open bays last was rejected: as in 09ab128, opening a breaker would then redirect a name.
-Cost: those forecasts need identifiers. Equipment that is switched to another busbar still changes the count, which one model cannot show.
+Cost: those forecasts need identifiers.
+
+**Second busbar.** That left `gen.2:1` naming the next generator after the first had moved to another busbar, and the guess was that one model
+cannot show this. It can: no switching moves equipment out of its substation and nominal voltage. A name is now accepted only if its position at
+the bus is also its position in that switchyard, so it means one element in every switching state. Refusing all positional names, or all in a
+switchyard with several rows, would be as safe, but would also break the forecasts of unsplit substations. Comparing model versions would not
+protect `tdopf solve`. A model of format 4 lacks the switchyards, so it needs a new import.
 
 **Test.** `tests/formats/powsybl/test_cgmes_positional_names.py`.

@@ -26,3 +26,7 @@ def expand_counts(counts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Return, for each entry of a ragged array with ``counts`` entries per owner, its owner and its index there."""
     owner = np.repeat(np.arange(len(counts)), counts)
     return owner, np.arange(len(owner)) - compute_offsets(counts)[owner]
+
+
+def omit_if_unlimited(limits: FloatArray) -> FloatArray | None:
+    return limits if np.isfinite(limits).any() else None

@@ -8,7 +8,7 @@ from typing import Literal
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, omit_if_unlimited
 from tdopf.model.transmission import Branches
 
 RatingName = Literal["A", "B", "C"]
@@ -73,7 +73,7 @@ def override_ratings(branches: Branches, scale: FloatArray, rating_mva: FloatArr
     if (max_rating_mva := branches.max_rating_mva) is not None:
         rating_mva = np.minimum(rating_mva, max_rating_mva)
         currents = np.where(np.isfinite(max_rating_mva)[:, None], np.minimum(currents, own_currents), currents)
-    changed = replace(branches, rating_mva=rating_mva, max_mva_per_pu=_omit_if_unlimited(currents))
+    changed = replace(branches, rating_mva=rating_mva, max_mva_per_pu=omit_if_unlimited(currents))
     nominal_mva = compute_end_limits(changed).min(axis=1)
     is_raised = nominal_mva > compute_end_limits(branches).min(axis=1)
     emergency = [select_rating(branches, name) for name in RATING_NAMES[1:]]
@@ -85,9 +85,5 @@ def override_ratings(branches: Branches, scale: FloatArray, rating_mva: FloatArr
     return replace(
         changed,
         emergency_rating_mva=np.where(is_passed, rating_mva[:, None], emergency_mva),
-        emergency_mva_per_pu=_omit_if_unlimited(np.where(is_passed[..., None], currents[:, None], emergency_currents)),
+        emergency_mva_per_pu=omit_if_unlimited(np.where(is_passed[..., None], currents[:, None], emergency_currents)),
     )
-
-
-def _omit_if_unlimited(limits: FloatArray) -> FloatArray | None:
-    return limits if np.isfinite(limits).any() else None

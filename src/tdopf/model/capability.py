@@ -108,7 +108,7 @@ def extend_reactive_ranges(model: Generators, generators: Generators) -> Generat
         rows = unit.generator_index[generators.in_service[unit.generator_index]]
         if unit.is_active_power or not (moved := [row for row in rows if row in curves]):
             continue
-        margin_mvar = _compute_reactive_margin(unit.limit_mva, _sum_active_ranges(generators, rows, unit_ranges))
+        margin_mvar = _compute_reactive_margin(unit.limit_mva, sum_active_ranges(generators, rows, unit_ranges))
         for limits, reserved in zip(limits_mvar, reserved_mvar, strict=True):
             extension, available = limits[moved] - reserved[moved], max(margin_mvar - reserved[rows].sum(), 0.0)
             if extension.sum() > available:
@@ -120,7 +120,7 @@ def _compute_reactive_margin(limit_mva: float, p_mw: FloatArray) -> float:
     return float(np.sqrt(max(limit_mva**2 - np.square(p_mw).max(), 0.0)))
 
 
-def _sum_active_ranges(generators: Generators, rows: IndexArray, unit_ranges: dict[int, UnitRange]) -> FloatArray:
+def sum_active_ranges(generators: Generators, rows: IndexArray, unit_ranges: dict[int, UnitRange]) -> FloatArray:
     """Return the lowest and highest total MW of ``rows``, which are the machines in service of one unit."""
     range_mw = np.array([generators.p_min_mw[rows], generators.p_max_mw[rows]])
     for row in rows.tolist():

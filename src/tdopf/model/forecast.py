@@ -19,6 +19,7 @@ from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
+from tdopf.model.terminal_currents import apply_terminal_currents
 from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
 from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
@@ -116,7 +117,8 @@ def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
     model = header.transmission.generators
     generators, limit_warnings = apply_unit_limits(extend_reactive_ranges(model, resolve_units(model, {})))
-    network = replace(header.transmission, generators=generators)
+    network, current_warnings = apply_terminal_currents(replace(header.transmission, generators=generators))
+    limit_warnings += current_warnings
     network, warnings = shut_down_unloaded_islands(network, header.name, header.feeder_bus_numbers)
     warnings += check_converter_schedules(network)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)

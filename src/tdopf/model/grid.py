@@ -86,6 +86,7 @@ class GridHeader:
     # The ascending numbers in bus_numbers of each bus that has several. The network has only the first.
     joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
     open_bay_elements: tuple[str, ...] = ()  # Each gen.ROW and branch.ROW that open switches separate from its bus.
+    movable_position_elements: tuple[str, ...] = ()  # Those whose position at their bus depends on the switching state.
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,19 +1,23 @@
 """Names of generators and branches that, unlike row numbers, survive a change of the case's other rows."""
 
+import re
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import product
 from typing import NamedTuple
 
+import numpy as np
+
 from tdopf.model.transmission import TransmissionNetwork
 
-ORDINAL_CONDITION = "unless open or closed switches make K ambiguous"
 IDENTIFIER_FORMS = (
-    "a row number, its identifier or unique name in the transmission model, gen.BUS:K or branch.FROM-TO:K, "
-    + ORDINAL_CONDITION
+    "a row number, its identifier or unique name in the transmission model, gen.BUS:K or branch.FROM-TO:K"
 )
 _LISTED_NAME_COUNT = 5
+_POSITIONAL_NAME = re.compile(
+    r"(?P<prefix>gen|branch)\.(?=.*[-:])(?P<buses>\d{1,18}(?:-\d{1,18})?)(?::(?P<position>\d{1,9}))?"
+)
 
 
 class SwitchingState(NamedTuple):
@@ -21,6 +25,7 @@ class SwitchingState(NamedTuple):
 
     joined_bus_numbers: tuple[tuple[int, ...], ...]
     open_bay_elements: tuple[str, ...]
+    movable_position_elements: tuple[str, ...]
 
 
 def normalize_name(name: str) -> str:
@@ -66,13 +71,14 @@ def _list_positional_names(
 ) -> Iterator[tuple[str, int]]:
     """Yield each name with its row, unless it could also mean another row.
 
-    That is so if only connected rows may have been counted, or only those of one of several joined buses.
+    That is so if only connected rows may have been counted, or only those of one of several joined buses, or if
+    switching between busbars can give the position to another row.
     """
     rows_by_buses = defaultdict(list)
     for row, buses in enumerate(row_buses):
         rows_by_buses[buses].append(row)
     joined_numbers = {group[0]: group for group in switching.joined_bus_numbers}
-    open_elements = set(switching.open_bay_elements)
+    open_elements, movable_elements = set(switching.open_bay_elements), set(switching.movable_position_elements)
     for buses, rows in rows_by_buses.items():
         if len(rows) > 1 and not joined_numbers.keys().isdisjoint(buses):
             continue
@@ -82,10 +88,37 @@ def _list_positional_names(
         }
         if len(buses) > 1 and len(rows) == 1:
             suffixes[""] = rows[0]
+        suffixes = {suffix: row for suffix, row in suffixes.items() if f"{prefix}.{row + 1}" not in movable_elements}
         for numbers in product(*(joined_numbers.get(number, (number,)) for number in buses)):
             for ordered in (numbers, numbers[::-1]):
                 name = "-".join(map(str, ordered))
                 yield from ((name + suffix, row) for suffix, row in suffixes.items())
+
+
+def describe_ambiguous_name(
+    network: TransmissionNetwork,
+    names: dict[str, Sequence[str]],
+    joined_bus_numbers: tuple[tuple[int, ...], ...],
+    element: str,
+) -> str:
+    """Return the identifiers to use for a positional name without an alias; it is empty if its buses have no such row.
+
+    ``names`` has the identifiers of the rows of ``gen`` and of ``branch``.
+    """
+    if not (match := _POSITIONAL_NAME.fullmatch(normalize_name(element))):
+        return ""
+    prefix, own_numbers = match["prefix"], {number: group[0] for group in joined_bus_numbers for number in group}
+    numbers = sorted(own_numbers.get(int(text), int(text)) for text in match["buses"].split("-"))
+    ends = (
+        [network.generators.bus_index] if prefix == "gen" else [network.branches.from_index, network.branches.to_index]
+    )
+    if len(ends) != len(numbers):
+        return ""
+    rows = np.flatnonzero((np.sort(network.buses.number[np.column_stack(ends)]) == numbers).all(axis=1)).tolist()
+    identifiers = [f"{prefix}.{name}" for row in rows for name in names.get(prefix, ())[row : row + 1] if name]
+    if not identifiers or int(match["position"] or 1) > len(rows):
+        return ""
+    return f"this name is ambiguous, because it can mean another row; use an identifier: {', '.join(identifiers)}"
 
 
 def _format_aliases(prefix: str, rows: dict[str, int], names: Sequence[str], labels: Sequence[str]) -> dict[str, str]:

@@ -32,6 +32,9 @@ class Buses:
     # [bus, (MW, MVA, scale)]: the most that the terminals of its loads allow in total, and the largest factor by which
     # every one of them can be scaled. None if no load has a limit.
     load_limits: FloatArray | None = None
+    # [bus, (MVA, scale)]: likewise for their limits on the current, at 1 pu. Below 1 pu, both fall with the voltage.
+    load_current_limits: FloatArray | None = None
+    shunt_voltage_max_pu: FloatArray | None = None  # Above it, a shunt exceeds its terminal's limit.
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,6 +72,7 @@ class UnitLimit:
     generator_index: IndexArray
     limit_mva: float
     is_active_power: bool  # limit_mva is in MW, and reactive power does not count.
+    is_current: bool = False  # limit_mva is at 1 pu, and falls with the voltage below that.
 
 
 @dataclass(frozen=True, slots=True)
@@ -104,6 +108,9 @@ class Generators:
     nominal_q_mvar: FloatArray | None = None
     q_voltage_exponent: FloatArray | None = None  # 1 or 2: that range follows this power of the bus's voltage.
     unit_ranges: tuple[UnitRange, ...] | None = None  # Disjoint. Only a forecast has them.
+    max_mva_per_pu: FloatArray | None = (
+        None  # The limit on its terminal's current. terminal_limit_mva includes it at 1 pu.
+    )
 
     @property
     def active_cost(self) -> CostCurves:
@@ -178,6 +185,7 @@ class SharedLimits:
     returning_index: IndexArray  # Into the generators, then the branches.
     limited_index: IndexArray  # Into the buses, then the generators.
     limits: FloatArray  # As ``Buses.load_limits``. A generator's two terminal limits are in columns 0 and 1.
+    current_limits: FloatArray | None = None  # As ``Buses.load_current_limits``, with ``max_mva_per_pu`` in column 0.
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,6 +9,7 @@ import pytest
 from tdopf.formats.bus_branch.network import ConversionTask
 from tdopf.formats.powsybl.archive import read_archive
 from tdopf.formats.powsybl.conversion import convert_model
+from tdopf.model.branch_ratings import compute_end_limits
 from tdopf.model.errors import InputError
 from tests.formats.powsybl.test_powsybl import build_archive, format_object
 from tests.support.cgmes_files import CgmesModel, find_row
@@ -20,7 +21,7 @@ RATING_MVA = math.sqrt(3) * 220 * 0.3  # Of 300 A.
 
 def get_rating(model, identifier="L1"):
     converted = model.convert()
-    return converted.network.branches.rating_mva[find_row(converted, identifier)]
+    return compute_end_limits(converted.network.branches)[find_row(converted, identifier)].min()
 
 
 def test_lowest_permanent_limit_of_all_sets_is_the_rating(powsybl):
@@ -165,7 +166,7 @@ def test_limit_of_an_open_tie_breaker_does_not_rate_a_line_in_service(has_genera
     model.add_limit("K_T1", 100)
     converted = model.convert(c=3)
     branches, row = converted.network.branches, find_row(converted, "L2")
-    assert branches.in_service[row] and branches.rating_mva[row] == math.inf
+    assert branches.in_service[row] and compute_end_limits(branches)[row].min() == math.inf
     assert (converted.network.generators.is_locked_out is not None) == has_generator_bay
 
 
@@ -260,11 +261,13 @@ def test_limit_of_a_closed_switch_before_an_open_one_does_not_rate_a_line_in_ser
         model.add_line("L4", "C2", "B")
     model.add_limit("D_T1", 300)
     converted = model.convert(c=3)
-    assert converted.network.branches.rating_mva[find_row(converted, "L2")] == math.inf
+    assert compute_end_limits(converted.network.branches)[find_row(converted, "L2")].min() == math.inf
     if has_line_bay:
-        assert converted.network.branches.rating_mva[find_row(converted, "L3")] == pytest.approx(RATING_MVA)
+        assert compute_end_limits(converted.network.branches)[find_row(converted, "L3")].min() == pytest.approx(
+            RATING_MVA
+        )
     converted = model.convert(c1=3)
-    assert converted.network.branches.rating_mva[find_row(converted, "L2")] == pytest.approx(RATING_MVA)
+    assert compute_end_limits(converted.network.branches)[find_row(converted, "L2")].min() == pytest.approx(RATING_MVA)
 
 
 def test_limit_of_a_closed_breaker_between_open_disconnectors_rates_its_line():

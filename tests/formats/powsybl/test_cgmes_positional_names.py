@@ -1,7 +1,5 @@
 """gen.BUS:K and branch.FROM-TO:K where switches decide which rows a bus has."""
 
-from contextlib import suppress
-
 import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
@@ -62,12 +60,24 @@ def test_joined_buses_have_positional_names_only_for_their_single_rows(tmp_path)
         assert list_removed_names(index, element) == ["l1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one model does not show another's count")
-def test_name_keeps_its_generator_when_another_moves_to_a_second_busbar(tmp_path):
-    for node in ("B", "B2"):
-        model = CgmesModel()
-        model.add_line("L2", "A", "B2")
-        model.add_machine("G0", node)
-        index = import_grid(model, tmp_path, "A,1\nB,2\nB2,3")
-        with suppress(InputError):
-            assert list_removed_names(index, "gen.2:1") == ["g0"]
+@pytest.mark.parametrize(
+    ("node", "expected"),
+    [
+        ("B", {"gen.2:1": "g0", "gen.2:2": "g2", "branch.1-2:1": "l0", "branch.1-2:2": "l1"}),
+        ("B2", {"gen.3:1": "g0", "branch.1-3": "l0", "gen.2:1": "gen.g2", "branch.2-1": "branch.l1"}),
+    ],
+)
+def test_name_keeps_its_row_or_is_refused_when_equipment_moves_to_a_second_busbar(tmp_path, node, expected):
+    model = CgmesModel()
+    model.add_line("COUPLER", "B", "B2")
+    model.add_line("L0", "A", node)
+    model.add_machine("G0", node)
+    index = import_grid(model, tmp_path, "A,1\nB,2\nB2,3")
+    for element, name in expected.items():
+        if "." in name:
+            with pytest.raises(InputError, match=rf"{element}.*ambiguous.*use an identifier: {name}$"):
+                list_removed_names(index, element)
+        else:
+            assert list_removed_names(index, element) == [name]
+    with pytest.raises(InputError, match="unknown element"):
+        list_removed_names(index, "gen.2:3")

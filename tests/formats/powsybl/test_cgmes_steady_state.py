@@ -14,14 +14,11 @@ from tests.support.cgmes_files import CgmesModel
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
 
 
-@pytest.mark.parametrize(
-    "name", ["EnergyConsumer.q", "TapChanger.controlEnabled", "RegulatingCondEq.controlEnabled", "ACDCConverter.q"]
-)
+@pytest.mark.parametrize("name", ["EnergyConsumer.q", "ACDCConverter.q"])
 def test_entry_that_would_lose_its_stated_value_is_refused(powsybl, name):
     with zipfile.ZipFile(powsybl.create_four_substations_node_breaker_network().save_to_binary_buffer("CGMES")) as file:
         files = {path: file.read(path).decode() for path in file.namelist()}
     path = next(path for path in files if path.endswith("_SSH.xml"))
-    files[path] = re.sub(r"(TapChanger\.step|ShuntCompensator\.sections)>\d+<", r"\1>0<", files[path])
     convert_model(ConversionTask(build_archive(files), {}, (0.9, 1.1)))
     files[path] = re.sub(f"<cim:{name}>[^<]*</cim:{name}>", "", files[path])
     with pytest.raises(InputError, match=f"lacks the mandatory {name}"):

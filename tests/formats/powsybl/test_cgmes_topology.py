@@ -82,14 +82,13 @@ def test_transformer_at_a_boundary_point_is_like_one_inside_the_model():
     assert convert_transformer("X") == pytest.approx(convert_transformer("C"))
 
 
-def test_tap_of_a_transformer_in_a_tie_is_refused():
+def test_tap_of_a_transformer_in_a_tie_is_applied():
     model = create_importing_model()
     model.add_transformer("T", "B", "X")
     steps = {"lowStep": 0, "highStep": 4, "neutralStep": 2, "normalStep": 3, "ltcFlag": False}
     properties = {f"TapChanger.{name}": value for name, value in steps.items()}
     model.define("RatioTapChanger", "TAP", properties | {"TransformerEnd": "#T_END1", "stepVoltageIncrement": 1})
-    with pytest.raises(InputError, match="PowerTransformer 'T': a transformer at step 3"):
-        model.convert()
+    assert model.convert().network.branches.tap_ratio == pytest.approx([1, 1.01, 1])
 
 
 def test_class_rows_do_not_scale_a_schedule(tmp_path):

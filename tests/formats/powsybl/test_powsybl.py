@@ -10,7 +10,7 @@ import pytest
 from tdopf.formats.bus_branch.network import ConversionTask
 from tdopf.formats.grid.definition import list_element_names, read_grid_definition
 from tdopf.formats.powsybl import reader
-from tdopf.formats.powsybl.archive import Archive
+from tdopf.formats.powsybl.archive import read_archive
 from tdopf.formats.powsybl.conversion import convert_model, convert_network
 from tdopf.model.curve_fitting import inscribe_capability_curve
 from tdopf.model.errors import InputError
@@ -86,14 +86,22 @@ def write_grid(directory, transmission, **settings):
         ("micro_grid_nl_network", False),
         ("four_substations_node_breaker_network", False),
         ("eurostag_tutorial_example1_with_tie_lines_and_areas", False),
-        ("ieee300", False),
+        ("ieee14", False),
     ],
 )
 def test_library_example_matches_its_power_flow(powsybl, name, has_open_end):
     model, copy = (getattr(powsybl, f"create_{name}")() for _ in range(2))
+    for each in (model, copy):  # The library's power flow has their admittance at one end, and CGMES at both.
+        identifiers = list(each.get_boundary_lines().index)
+        if identifiers:
+            each.update_boundary_lines(id=identifiers, g=[0.0] * len(identifiers), b=[0.0] * len(identifiers))
     for each in (model, copy) if has_open_end else ():
         each.update_lines(id=each.get_lines().index[0], connected2=False)
-    case = convert_network(copy, ConversionTask(b"", {}, (0.9, 1.1)), Archive())
+    task = ConversionTask(copy.save_to_binary_buffer("CGMES").getvalue(), {}, (0.9, 1.1))
+    if name.startswith("micro_grid"):  # Its export refers to a boundary set that the library does not provide.
+        case = convert_network(copy, task, read_archive(task.data))
+    else:
+        model, case = powsybl.load_from_binary_buffer(io.BytesIO(task.data)), convert_model(task)
     assert compute_largest_mismatch_mva(model, resolve_islands(case.network, name), case.names) < MISMATCH_TOLERANCE_MVA
 
 

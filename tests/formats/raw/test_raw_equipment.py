@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tdopf.formats.grid.transmission_model import convert_model_file
+from tdopf.model.branch_ratings import compute_end_limits, select_rating
 from testbed.grids import RAW_TRANSMISSION
 from testbed.oracle.powsybl import compute_largest_mismatch_mva
 from tests.support.raw_files import convert_raw_case, convert_raw_text, format_raw_text
@@ -23,7 +24,7 @@ def test_file_keeps_its_numbers_limits_and_identifiers(five_bus_model):
     assert buses.load_mw.tolist() == [0, 0, 70, 45, 5, 0, 0]
     assert generators.in_service.tolist() == [True, True, False]
     assert (generators.p_min_mw[0], generators.p_max_mw[0], generators.q_min_mvar[0]) == (10, 180, -60)
-    assert network.branches.rating_mva.tolist() == [120, 120, 80, 110, 100, 90, 30]
+    assert compute_end_limits(network.branches).min(axis=1).tolist() == [120, 120, 80, 110, 100, 90, 30]
     assert [name.id for name in five_bus_model.names[6:]] == [
         *("T-20-40-50-1 -Star-Bus", "B10-G1", "B20-G1", "B20-G2", "L-10-20-1", "L-10-20-2", "L-30-40-1", "T-10-30-1"),
         *(f"T-20-40-50-1 -Leg{leg}" for leg in (1, 2, 3)),
@@ -145,3 +146,21 @@ def test_voltage_source_line_has_its_losses_and_ratings(converter, from_index, t
     assert (*lines.from_index, *lines.p_min_mw, *lines.loss_mw) == pytest.approx((from_index, taken_mw, loss_mw))
     end = int(from_index != 0)
     assert (lines.q_min_mvar[0, end], lines.q_max_mvar[0, end]) == pytest.approx((-90, 150))
+
+
+@pytest.mark.parametrize(("header", "line_factor", "transformer_factor"), [("0, 1", 0.9, 1), ("1, -1", 1, 0.9)])
+def test_header_declares_which_ratings_are_currents(header, line_factor, transformer_factor):
+    text = RAW_TRANSMISSION.read_text().replace("33, 0, 1,", f"33, {header},", 1)
+    branches = convert_raw_text(text).network.branches
+    for name, ratings_mva in {"A": (120, 110), "B": (130, 120), "C": (140, 130)}.items():
+        limits_mva = compute_end_limits(select_rating(branches, name), np.full(7, 0.9))[[0, 3]]
+        assert limits_mva == pytest.approx(
+            np.outer(np.multiply(ratings_mva, [line_factor, transformer_factor]), [1, 1])
+        )
+
+
+@pytest.mark.parametrize("version", [33, 35])
+def test_branch_without_an_emergency_rating_uses_the_preceding_one(version):
+    lines = "1,2,'2',0,0.1,0,{name}100,0,150\n1,2,'3',0,0.1,0,{name}100,120"
+    branches = convert_raw_case(version=version, branch=lines).network.branches
+    assert branches.emergency_rating_mva[2:].tolist() == [[250, 250], [100, 150], [120, 120]]

@@ -31,6 +31,22 @@ class LoadLimit:
     power_mva: complex
     limit_mw: float = math.inf
     limit_mva: float = math.inf
+    max_mva_per_pu: float = math.inf
+
+
+@dataclass(frozen=True, slots=True)
+class Rating:
+    """A branch's limit on the apparent power at both ends, and that on the current at each."""
+
+    mva: float = math.inf
+    mva_per_pu: tuple[float, float] = (math.inf, math.inf)
+
+    def intersect(self, other: "Rating") -> "Rating":
+        from_limit, to_limit = map(min, self.mva_per_pu, other.mva_per_pu)
+        return Rating(min(self.mva, other.mva), (from_limit, to_limit))
+
+    def compute_nominal_mva(self) -> float:
+        return min(self.mva, *self.mva_per_pu)
 
 
 @dataclass(slots=True, eq=False)
@@ -43,6 +59,7 @@ class Bus(Element):
     is_internal: bool = False
     load_mva: complex = 0j
     shunt_mva: complex = 0j  # G + jB, at 1 pu.
+    shunt_voltage_max_pu: float = math.inf
     load_limits: list[LoadLimit] = field(default_factory=list)  # One for each load, if the model lists them.
     aliases: list[tuple[str, str]] = field(default_factory=list)  # The identifier and name of each further part.
 
@@ -65,6 +82,7 @@ class Generator(Element):
     is_scheduled: bool = False
     terminal_limit_mw: float = math.inf
     terminal_limit_mva: float = math.inf
+    max_mva_per_pu: float = math.inf
     unit_id: str = ""  # If it shares a unit's limits with other machines.
     unit_share: float = 1.0
     unit_limits_mw: Interval = (-math.inf, math.inf)
@@ -77,7 +95,7 @@ class Branch(Element):
     ends: tuple[Bus, Bus]
     in_service: bool
     impedance_pu: complex
-    rating_mva: float  # 0 for no limit.
+    ratings: list[Rating] = field(default_factory=lambda: [Rating()] * 3)  # A, B and C.
     charging_pu: float = 0.0
     end_shunts_pu: tuple[complex, complex] = (0j, 0j)
     bus_shunts_mva: tuple[complex, complex] = (0j, 0j)

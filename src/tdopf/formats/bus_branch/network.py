@@ -3,7 +3,7 @@
 import cmath
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -20,7 +20,7 @@ from tdopf.formats.bus_branch.elements import (
     Interval,
     LoadLimit,
 )
-from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.arrays import BoolArray, IndexArray, omit_if_unlimited
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import (
@@ -61,6 +61,7 @@ class ConvertedModel:
     requires_cost: list[bool]  # Per generator.
     warnings: list[str]
     open_bay_elements: tuple[str, ...] = ()  # As in GridHeader.
+    movable_position_elements: tuple[str, ...] = ()  # Likewise.
 
     def select_names(self, class_name: str) -> list[ElementName]:
         return [name for name in self.names if name.element.startswith(f"{class_name}.")]
@@ -125,8 +126,8 @@ def _list_problems(elements: Elements) -> Iterator[str]:
             yield from _check_finite(branch, {"impedance": branch.impedance_pu, "phase shift": branch.shift_deg})
             if not 0 < branch.tap_ratio < math.inf:
                 yield branch.format_problem(f"its ratio is {branch.tap_ratio:g}; expected a positive number")
-            if not branch.rating_mva >= 0:
-                yield branch.format_problem(f"its rating is {branch.rating_mva:g} MVA; expected at least 0")
+            if (rating_mva := min(rating.compute_nominal_mva() for rating in branch.ratings)) < 0:
+                yield branch.format_problem(f"its rating is {rating_mva:g} MVA; expected at least 0")
     for line in elements.dc_lines:
         if line.in_service:
             yield from _check_finite(line, {"scheduled power": line.taken_mw, "delivered power": line.delivered_mw})
@@ -164,6 +165,7 @@ def _build_buses(numbers: dict[Bus, int], first_assigned_number: int) -> Buses:
     buses = list(numbers)
     load, shunt = _collect_field(buses, "load_mva", complex), _collect_field(buses, "shunt_mva", complex)
     lowest, highest = _collect_field(buses, "voltage_limits_pu").reshape(-1, 2).T.copy()
+    load_limits = np.array([_combine_load_limits(bus.load_limits) for bus in buses]).reshape(-1, 5)
     return Buses(
         number=np.array(list(numbers.values()), np.int64),
         in_service=_collect_field(buses, "in_service", bool),
@@ -177,26 +179,27 @@ def _build_buses(numbers: dict[Bus, int], first_assigned_number: int) -> Buses:
         voltage_max_pu=highest,
         is_internal=_omit_if_all_false(_collect_field(buses, "is_internal", bool)),
         is_assigned=_omit_if_all_false(np.array(list(numbers.values())) >= first_assigned_number),
-        load_limits=_build_load_limits(buses),
+        load_limits=omit_if_unlimited(load_limits[:, :3].copy()),
+        load_current_limits=omit_if_unlimited(load_limits[:, 3:].copy()),
+        shunt_voltage_max_pu=omit_if_unlimited(_collect_field(buses, "shunt_voltage_max_pu")),
     )
 
 
-def _build_load_limits(buses: list[Bus]) -> FloatArray | None:
-    limits = np.full((len(buses), 3), np.inf)
-    for row, bus in enumerate(buses):
-        if bus.load_limits:
-            limits[row] = _combine_load_limits(bus.load_limits)
-    return limits if np.isfinite(limits).any() else None
+def _combine_load_limits(loads: list[LoadLimit]) -> tuple[float, ...]:
+    """Return a row of ``Buses.load_limits``, then that of ``Buses.load_current_limits``."""
+    if not loads:
+        return (math.inf,) * 5
 
+    def compute_scale(pairs: Iterable[tuple[float, complex]]) -> float:
+        return min((limit / abs(power) for limit, power in pairs if power), default=math.inf)
 
-def _combine_load_limits(loads: list[LoadLimit]) -> tuple[float, float, float]:
-    """Return a row of ``Buses.load_limits``."""
-    pairs = [(load.limit_mw, load.power_mva.real) for load in loads]
-    pairs += [(load.limit_mva, abs(load.power_mva)) for load in loads]
+    pairs = [(load.limit_mw, complex(load.power_mva.real)) for load in loads]
     return (
         sum(min(load.limit_mw, load.limit_mva) for load in loads),
         sum(load.limit_mva for load in loads),
-        min((limit / abs(power) for limit, power in pairs if power), default=np.inf),
+        compute_scale([*pairs, *((load.limit_mva, load.power_mva) for load in loads)]),
+        sum(load.max_mva_per_pu for load in loads),
+        compute_scale((load.max_mva_per_pu, load.power_mva) for load in loads),
     )
 
 
@@ -211,11 +214,16 @@ def _build_shared_limits(elements: Elements, bus_index: dict[Bus, int]) -> Share
     }
     for index, generator in enumerate(elements.generators, len(bus_index)):
         if (item := shared.get(generator.id)) and isinstance(item.limited, Generator):
-            targets[generator.id] = index, (item.limited.terminal_limit_mw, item.limited.terminal_limit_mva, np.inf)
+            own = item.limited
+            targets[generator.id] = (
+                index,
+                (own.terminal_limit_mw, own.terminal_limit_mva, np.inf, own.max_mva_per_pu, np.inf),
+            )
     element_index = {element: index for index, element in enumerate([*elements.generators, *elements.branches])}
     rows = [(element_index[element], *targets[key]) for key, item in shared.items() for element in item.returning]
     returning_index, limited_index, limits = zip(*rows, strict=True)
-    return SharedLimits(np.array(returning_index, np.int32), np.array(limited_index, np.int32), np.array(limits))
+    indices, table = (np.array(returning_index, np.int32), np.array(limited_index, np.int32)), np.array(limits)
+    return SharedLimits(*indices, table[:, :3].copy(), omit_if_unlimited(table[:, 3:].copy()))
 
 
 def _list_units(items: list[Generator]) -> Iterator[GeneratingUnit]:
@@ -235,8 +243,6 @@ def _build_generators(elements: Elements, bus_index: dict[Bus, int]) -> Generato
     p_min, p_max = _collect_field(items, "p_limits_mw").T.copy()
     q_min, q_max = _collect_field(items, "q_limits_mvar").T.copy()
     curve, q_per_p = _collect_field(items, "capability_curve"), _collect_field(items, "q_per_p")
-    terminal_limit_mw = _collect_field(items, "terminal_limit_mw")
-    terminal_limit_mva = _collect_field(items, "terminal_limit_mva")
     curve_points = {row: item.curve_points for row, item in enumerate(items) if item.curve_points is not None}
     exponent = _collect_field(items, "q_voltage_exponent")
     branch_rows = {key: row for row, branch in enumerate(elements.branches) for key in branch.injection_ids}
@@ -256,8 +262,9 @@ def _build_generators(elements: Elements, bus_index: dict[Bus, int]) -> Generato
         q_per_p=None if np.isnan(q_per_p).all() else q_per_p,
         is_scheduled=_omit_if_all_false(_collect_field(items, "is_scheduled", bool)),
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
-        terminal_limit_mw=terminal_limit_mw if np.isfinite(terminal_limit_mw).any() else None,
-        terminal_limit_mva=terminal_limit_mva if np.isfinite(terminal_limit_mva).any() else None,
+        terminal_limit_mw=omit_if_unlimited(_collect_field(items, "terminal_limit_mw")),
+        terminal_limit_mva=omit_if_unlimited(_collect_field(items, "terminal_limit_mva")),
+        max_mva_per_pu=omit_if_unlimited(_collect_field(items, "max_mva_per_pu")),
         units=tuple(_list_units(items)) or None,
         branch_index=branch_index if (branch_index >= 0).any() else None,
         unit_limits=tuple(elements.unit_limits) or None,
@@ -280,8 +287,11 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
             f"{len(shorted)} branch(es) of zero impedance get a reactance of {_SMALLEST_REACTANCE_PU:g} pu; "
             f"the first is {items[shorted[0]].id.strip()}"
         )
-    rating, end_shunts = _collect_field(items, "rating_mva"), _collect_field(items, "end_shunts_pu", complex)
-    max_rating_mva = _collect_field(items, "max_rating_mva")
+    end_shunts = _collect_field(items, "end_shunts_pu", complex)
+    ratings = [rating for item in items for rating in item.ratings]
+    rating_mva = np.array([rating.mva for rating in ratings]).reshape(-1, 3)
+    currents = np.array([rating.mva_per_pu for rating in ratings]).reshape(-1, 3, 2)
+    has_emergency_rating = any(len(set(item.ratings)) > 1 for item in items)
     bus_shunts = _collect_field(items, "bus_shunts_mva", complex)
     bus_loads = _collect_field(items, "bus_loads_mva", complex)
     return Branches(
@@ -293,13 +303,16 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
         charging_pu=_collect_field(items, "charging_pu"),
         tap_ratio=_collect_field(items, "tap_ratio"),
         shift_deg=_collect_field(items, "shift_deg"),
-        rating_mva=np.where(rating == 0, np.inf, rating),
+        rating_mva=rating_mva[:, 0].copy(),
+        max_mva_per_pu=omit_if_unlimited(currents[:, 0].copy()),
+        emergency_rating_mva=rating_mva[:, 1:].copy() if has_emergency_rating else None,
+        emergency_mva_per_pu=omit_if_unlimited(currents[:, 1:].copy()) if has_emergency_rating else None,
         angle_min_deg=np.full(len(items), -np.inf),
         angle_max_deg=np.full(len(items), np.inf),
         end_shunt_pu=end_shunts if end_shunts.any() else None,
         bus_shunt_mva=bus_shunts if bus_shunts.any() else None,
         bus_load_mva=bus_loads if bus_loads.any() else None,
-        max_rating_mva=max_rating_mva if np.isfinite(max_rating_mva).any() else None,
+        max_rating_mva=omit_if_unlimited(_collect_field(items, "max_rating_mva")),
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
     )
 
@@ -317,5 +330,5 @@ def _build_dc_lines(items: list[DcLine], bus_index: dict[Bus, int]) -> DcLines:
         loss_mw=_collect_field(items, "taken_mw") - _collect_field(items, "delivered_mw"),
         loss_per_mw=np.zeros(len(items)),
         cost=CostCurves(np.zeros((len(items), 3)), np.empty(0, np.int32), np.empty(0), np.empty(0)),
-        max_mva_per_pu=max_mva_per_pu if np.isfinite(max_mva_per_pu).any() else None,
+        max_mva_per_pu=omit_if_unlimited(max_mva_per_pu),
     )

@@ -1,6 +1,6 @@
 """Resolution of a table's ``feeder`` and ``element`` columns to the targets of a ``GridIndex``."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import accumulate
@@ -19,6 +19,7 @@ from tdopf.model.grid import GridHeader
 from tdopf.model.identifiers import (
     IDENTIFIER_FORMS,
     SwitchingState,
+    describe_ambiguous_name,
     list_branch_aliases,
     list_generator_aliases,
     normalize_name,
@@ -87,7 +88,9 @@ def _create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
 
     @cache
     def list_aliases(class_name: str) -> dict[str, str]:
-        switching = SwitchingState(header.joined_bus_numbers, header.open_bay_elements)
+        switching = SwitchingState(
+            header.joined_bus_numbers, header.open_bay_elements, header.movable_position_elements
+        )
         if class_name == "gen":
             return list_generator_aliases(
                 header.transmission, header.generator_names, header.generator_labels, switching
@@ -165,10 +168,16 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
     default += "its other branches take only rating_scale, and its buses only voltage limits"
     is_unknown = rows.target == NOT_FOUND
     is_unknown[rows.extracted_rows] = False
-    problems.add_where(
-        is_unknown,
-        lambda row: f"{rows.describe_row(row)}: {explanations.get(int(rows.owner[row]), default)}",
-    )
+
+    def explain_row(row: int) -> str:
+        header, owner, ambiguity = index.header, int(rows.owner[row]), ""
+        if owner == feeder_count:
+            element = str(rows.names["element"][row].as_py())
+            names: dict[str, Sequence[str]] = {"gen": header.generator_names, "branch": header.branch_names}
+            ambiguity = describe_ambiguous_name(header.transmission, names, header.joined_bus_numbers, element)
+        return f"{rows.describe_row(row)}: {ambiguity or explanations.get(owner, default)}"
+
+    problems.add_where(is_unknown, explain_row)
     problems.add_where(
         rows.first_row != np.arange(len(rows.first_row), dtype=np.int32),
         lambda row: f"{rows.describe_row(row)}: duplicate of data row {rows.first_row[row] + 1}",

@@ -37,7 +37,12 @@ from tdopf.formats.forecast.rules import (
     clear_reactive_fillers,
     find_representative_rows,
 )
-from tdopf.formats.forecast.terminal_limits import apply_generator_limits, apply_shared_limits, check_load_limits
+from tdopf.formats.forecast.terminal_limits import (
+    apply_generator_limits,
+    apply_shared_limits,
+    check_load_limits,
+    compute_load_scale,
+)
 from tdopf.formats.forecast.versions import (
     LENIENT_TABLE_VERSION,
     SYNONYM_TABLE_VERSION,
@@ -67,6 +72,7 @@ from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_packing_kernels, pack_slices
 from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.secondary_costs import add_generator_costs
+from tdopf.model.terminal_currents import apply_terminal_currents
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.unit_limits import apply_unit_limits
 
@@ -142,6 +148,8 @@ def parse_forecast(
         network = resolve_islands(network, source, feeder_buses)
     if not is_lenient:
         warnings += check_energised_elements(own, network, values.get("in_service"), ProblemList(source))
+    network, current_warnings = apply_terminal_currents(network, compute_load_scale(len(network.buses.number), values))
+    warnings += current_warnings
     is_available = network.generators.in_service
     if "in_service" in values or not is_lenient:
         shut_down_islands = shut_down_surplus_islands if is_lenient else shut_down_unloaded_islands

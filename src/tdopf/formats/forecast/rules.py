@@ -12,7 +12,7 @@ from tdopf.formats.tables.reader import ColumnKind
 from tdopf.formats.tables.threads import map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
-from tdopf.model.branch_ratings import find_rated_branches
+from tdopf.model.branch_ratings import compute_end_limits, find_rated_branches
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.feeder_limits import describe_empty_band
@@ -310,7 +310,7 @@ def check_restored_elements(
     buses, generators, branches = network.buses, network.generators, network.branches
     impedance = np.hypot(branches.resistance_pu, branches.reactance_pu)
     is_valid_branch = np.isfinite([impedance, branches.charging_pu, branches.tap_ratio, branches.shift_deg]).all(axis=0)
-    is_valid_branch &= (impedance > 0) & (branches.tap_ratio > 0) & (branches.rating_mva > 0)
+    is_valid_branch &= (impedance > 0) & (branches.tap_ratio > 0) & (compute_end_limits(branches) > 0).all(axis=1)
     is_valid_branch &= (branches.angle_min_deg <= branches.angle_max_deg) & (branches.from_index != branches.to_index)
     is_valid_generator = (generators.p_min_mw <= generators.p_max_mw) & (generators.q_min_mvar <= generators.q_max_mvar)
     is_valid_generator &= (generators.p_min_mw < np.inf) & (generators.q_min_mvar < np.inf)

@@ -18,22 +18,34 @@ def apply_shared_limits(network: TransmissionNetwork) -> TransmissionNetwork:
     if (shared := network.shared_limits) is None:
         return network
     buses, generators, bus_count = network.buses, network.generators, len(network.buses.number)
-    limits = np.full((bus_count + len(generators.bus_index), 3), np.inf)
-    limits[:bus_count] = np.inf if buses.load_limits is None else buses.load_limits
+    limits = np.full((bus_count + len(generators.bus_index), 5), np.inf)
+    limits[:bus_count, :3] = np.inf if buses.load_limits is None else buses.load_limits
+    limits[:bus_count, 3:] = np.inf if buses.load_current_limits is None else buses.load_current_limits
+    limits[bus_count:, 3] = np.inf if generators.max_mva_per_pu is None else generators.max_mva_per_pu
     limits[bus_count:, 0] = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw
     limits[bus_count:, 1] = np.inf if generators.terminal_limit_mva is None else generators.terminal_limit_mva
     is_active = np.append(generators.in_service, network.branches.in_service)[shared.returning_index]
-    np.minimum.at(limits, shared.limited_index[is_active], shared.limits[is_active])
-    limit_mw, limit_mva, _ = limits[bus_count:].T.copy()
+    np.minimum.at(limits[:, :3], shared.limited_index[is_active], shared.limits[is_active])
+    if shared.current_limits is not None:
+        np.minimum.at(limits[:, 3:], shared.limited_index[is_active], shared.current_limits[is_active])
+    limit_mw, limit_mva, _, currents, _ = limits[bus_count:].T.copy()
     if generators.q_voltage_exponent is not None:
         limit_mvar = np.where(generators.q_voltage_exponent > 0, limit_mva, np.inf)
         q_min_mvar, q_max_mvar = np.clip([generators.q_min_mvar, generators.q_max_mvar], -limit_mvar, limit_mvar)
         generators = replace(generators, q_min_mvar=q_min_mvar, q_max_mvar=q_max_mvar)
     return replace(
         network,
-        buses=replace(buses, load_limits=limits[:bus_count]),
-        generators=replace(generators, terminal_limit_mw=limit_mw, terminal_limit_mva=limit_mva),
+        buses=replace(buses, load_limits=limits[:bus_count, :3], load_current_limits=limits[:bus_count, 3:]),
+        generators=replace(
+            generators, terminal_limit_mw=limit_mw, terminal_limit_mva=limit_mva, max_mva_per_pu=currents
+        ),
     )
+
+
+def compute_load_scale(bus_count: int, values: dict[str, FloatArray]) -> FloatArray:
+    """Return each bus's factor on the model's loads; it is 0 if the forecast states only their total power."""
+    scale, p_mw = (values.get(name, np.full(bus_count, np.nan))[:bus_count] for name in ("scale", "p_mw"))
+    return override_values(np.isnan(p_mw).astype(float), scale)
 
 
 def check_load_limits(buses: Buses, values: dict[str, FloatArray], problems: ProblemList) -> None:

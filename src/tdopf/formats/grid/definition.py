@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,7 +30,7 @@ from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
-from tdopf.model.identifiers import SwitchingState, list_generator_aliases, select_usable_names
+from tdopf.model.identifiers import SwitchingState, describe_ambiguous_name, list_generator_aliases, select_usable_names
 from tdopf.model.islands import describe_unserved_load, resolve_islands
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
@@ -93,6 +94,7 @@ class _DefinitionReader:
         self._branch_names: tuple[str, ...] = ()
         self._joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
         self._open_bay_elements: tuple[str, ...] = ()
+        self._movable_position_elements: tuple[str, ...] = ()
         self._labels: dict[str, tuple[str, ...]] = dict.fromkeys(_NAMED_MATRICES, ())
 
     def read_definition(self) -> GridDefinition:
@@ -149,6 +151,7 @@ class _DefinitionReader:
             branch_labels=self._labels["branch"],
             joined_bus_numbers=self._joined_bus_numbers,
             open_bay_elements=self._open_bay_elements,
+            movable_position_elements=self._movable_position_elements,
         )
         feeder_settings = replace(settings, generator_ramp_mw=None)
         feeders = tuple(
@@ -207,6 +210,7 @@ class _DefinitionReader:
             raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
         model = self.convert_model()
         self._open_bay_elements = model.open_bay_elements
+        self._movable_position_elements = model.movable_position_elements
         costs = self._read_table(configuration.generator_costs, list_cost_columns(model))
         network, names = resolve_islands(apply_generator_costs(model, costs), path), {}
         for matrix in _NAMED_MATRICES:
@@ -300,10 +304,15 @@ class _DefinitionReader:
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)
                 generator_count = len(network.generators.bus_index)
-                switching = SwitchingState(self._joined_bus_numbers, self._open_bay_elements)
+                switching = SwitchingState(
+                    self._joined_bus_numbers, self._open_bay_elements, self._movable_position_elements
+                )
                 aliases = list_generator_aliases(network, self._generator_names, self._labels["gen"], switching)
+                describe_ambiguity = partial(
+                    describe_ambiguous_name, network, {"gen": self._generator_names}, self._joined_bus_numbers
+                )
                 values["generator_ramp_mw"] = grid_tables.read_generator_ramps(
-                    table, generator_count, aliases, self._problems
+                    table, generator_count, aliases, describe_ambiguity, self._problems
                 )
         return GridSettings(**values)
 

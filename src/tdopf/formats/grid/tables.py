@@ -15,7 +15,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, Table
 from tdopf.formats.text import CONTROL_CHARACTER
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
-from tdopf.model.identifiers import ORDINAL_CONDITION, normalize_name
+from tdopf.model.identifiers import normalize_name
 
 T = TypeVar("T")
 Record = dict[str, Any]
@@ -119,7 +119,11 @@ def read_element_rows(
 
 
 def read_generator_ramps(
-    table: Table, generator_count: int, aliases: dict[str, str], problems: list[str]
+    table: Table,
+    generator_count: int,
+    aliases: dict[str, str],
+    describe_ambiguity: Callable[[str], str],
+    problems: list[str],
 ) -> FloatArray:
     """Return each generator's largest change per interval in MW, which is infinite without a row."""
     elements = [f"gen.{index + 1}" for index in range(generator_count)]
@@ -129,8 +133,8 @@ def read_generator_ramps(
         element, ramp_mw = normalize_name(record["element"] or ""), record["ramp_mw"]
         prefix = f"{table.describe_row(row_index)}: element {element!r}"
         if (element := aliases.get(element, element)) not in known_elements:
-            forms = f"N from 1 to {generator_count}, a name or BUS:K, {ORDINAL_CONDITION}"
-            problems.append(f"{prefix}: expected gen.* or gen.N, with {forms}")
+            expectation = f"expected gen.* or gen.N, with N from 1 to {generator_count}, a name or BUS:K"
+            problems.append(f"{prefix}: {describe_ambiguity(element) or expectation}")
         elif element in ramps:
             problems.append(f"{prefix}: duplicate row")
         elif ramp_mw is None or not ramp_mw >= 0:

@@ -27,6 +27,15 @@ _BOOLEAN_NAME = re.compile(
 _TRUE_PROPERTY = re.compile(rf"({_BOOLEAN_NAME.pattern}[^<>]*>)\s*(?:1|(?i:true))\s*(?=<)".encode())
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
+_POINT_PROPERTIES = {
+    f"{owner}Point.{owner}" for owner in ("RatioTapChangerTable", "PhaseTapChangerTable", "NonlinearShuntCompensator")
+}
+_PART_PROPERTIES = {
+    *_POINT_PROPERTIES,
+    *(f"{kind}TapChanger.TransformerEnd" for kind in ("Ratio", "Phase")),
+    *(f"TransformerEnd.{name}" for name in ("RatioTapChanger", "PhaseTapChanger", "StarImpedance", "CoreAdmittance")),
+    *(f"TransformerMeshImpedance.{side}TransformerEnd" for side in ("From", "To")),
+}
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
 _SWITCH_TAG = re.compile(rb"(</?[\w.-]+:)(?:DisconnectingCircuitBreaker|Fuse|Jumper|Recloser|Sectionaliser)(?=[\s/>])")
 _POWER_TARGET = re.compile(rb"(<[\w.-]+:ACDCConverter\.targetPpcc[^<>]*>)[^<]*")
@@ -43,6 +52,10 @@ class CimObject:
     def format_label(self) -> str:
         name = self.properties.get("IdentifiedObject.name", self.id)
         return f"{self.class_name} {self.id!r}" + (f" ({name})" if name != self.id else "")
+
+    def format_problem(self, problem: str) -> str:
+        """Prefix ``problem`` with the label, unless it starts with that."""
+        return problem if problem.startswith(label := self.format_label()) else f"{label}: {problem}"
 
     def get_literal(self, name: str) -> str:
         """Return the value of an enumeration, such as ``motor``; it is empty if the property is absent."""
@@ -65,6 +78,18 @@ class CimObject:
         except ValueError:
             raise InputError(f"{self.format_label()}: {name} is {text!r}; expected a number") from None
 
+    def parse_finite(self, name: str, default: float) -> float:
+        """Return ``default`` also for NaN, which exporters write for an absent value."""
+        return default if math.isnan(value := self.parse_number(name)) else value
+
+    def parse_required(self, *names: str) -> float:
+        """Return the first of the properties ``names`` that is stated, which must be finite."""
+        name = next((name for name in names if self.properties.get(name)), names[0])
+        if not math.isfinite(value := self.parse_number(name)):
+            stated = repr(self.properties[name]) if self.properties.get(name) else "missing"
+            raise InputError(f"{self.format_label()}: {name} is {stated}; expected a number")
+        return value
+
 
 @dataclass(slots=True)
 class Archive:
@@ -73,6 +98,9 @@ class Archive:
     terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # The AC terminals, by equipment id.
     dc_terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # By equipment id.
     windings: dict[str, CimObject] = field(default_factory=dict)  # By terminal id.
+    tap_changers: dict[str, dict[str, CimObject]] = field(default_factory=dict)  # By winding id, then by their own.
+    points: dict[str, list[CimObject]] = field(default_factory=dict)  # By the id of their table or nonlinear shunt.
+    impedance_objects: dict[str, CimObject] = field(default_factory=dict)  # By winding id. CIM has them, but CGMES not.
     units: dict[str, dict[str, CimObject]] = field(default_factory=dict)  # By equipment id, then by their own.
     battery_ids: set[str] = field(default_factory=set)  # Each PowerElectronicsConnection that has only batteries.
     out_of_service_ids: set[str] = field(default_factory=set)
@@ -109,9 +137,24 @@ def read_archive(data: bytes) -> Archive:
             archive.dc_terminals.setdefault(equipment_id, []).append(item)
         if terminal_id := item.properties.get("TransformerEnd.Terminal"):
             archive.windings[terminal_id] = item
+    _read_parts(archive)
     _read_service_states(archive)
     _read_units(archive)
     return archive
+
+
+def _read_parts(archive: Archive) -> None:
+    """Find the parts of transformers and shunts. A file may state an association at either of its objects."""
+    for item in archive.objects.values():
+        for name in item.properties.keys() & _PART_PROPERTIES:
+            target = archive.get_target(item, name)
+            winding, part = (item, target) if name.startswith("TransformerEnd.") else (target, item)
+            if name in _POINT_PROPERTIES:
+                archive.points.setdefault(target.id, []).append(item)
+            elif "TapChanger" in name:
+                archive.tap_changers.setdefault(winding.id, {})[part.id] = part
+            else:
+                archive.impedance_objects[winding.id] = part
 
 
 def _read_service_states(archive: Archive) -> None:

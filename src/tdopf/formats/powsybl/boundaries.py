@@ -7,7 +7,6 @@ from typing import Any
 
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.buses import BusTable
-from tdopf.model.errors import InputError
 
 
 @dataclass(slots=True)
@@ -20,30 +19,17 @@ class BoundaryPoint:
 def list_boundary_points(network: Any, buses: BusTable, archive: Archive) -> Iterator[BoundaryPoint]:
     """pypowsybl pairs two lines only if their regions differ, so the lines are grouped by their node instead."""
     points: dict[str, BoundaryPoint] = defaultdict(BoundaryPoint)
-    generation = network.get_boundary_lines_generation()[["target_p", "target_q"]].fillna(0.0)
     for line in network.get_boundary_lines(all_attributes=True).itertuples():
-        terminal = buses.get_terminal(line, "_Boundary")
-        point = points[_get_boundary_node(terminal, archive) if terminal else line.tie_line_id or line.Index]
+        terminal = buses.terminals[line.Index, "_Boundary"]
+        point = points[_get_boundary_node(terminal, archive)]
         point.lines.append(line)
-        if terminal:
-            point.terminals.append(terminal)
-        elif not line.paired:
-            supply = complex(*generation.loc[line.Index]) if line.Index in generation.index else 0j
-            point.export_mva = complex(line.p0, line.q0) - supply
+        point.terminals.append(terminal)
     injections = defaultdict(list)
     for identifier, (terminal, *_) in archive.terminals.items():
         if archive.get_object(identifier).class_name == "EquivalentInjection" and archive.is_connected(terminal):
             injections[_get_boundary_node(terminal, archive)].append(terminal)
-    tap_changers = defaultdict(list)
-    for item in archive.objects.values():
-        for name in ("RatioTapChanger.TransformerEnd", "PhaseTapChanger.TransformerEnd"):
-            if name in item.properties:
-                tap_changers[item.properties[name]].append(item)
     for node, point in points.items():
-        if point.terminals:
-            point.export_mva = _compute_export(point, injections[node], archive)
-        for terminal in point.terminals if len(point.lines) > 1 else ():
-            _check_tap_positions(terminal, tap_changers, archive)
+        point.export_mva = _compute_export(point, injections[node], archive)
         yield point
 
 
@@ -71,18 +57,3 @@ def _compute_export(point: BoundaryPoint, injections: list[CimObject], archive: 
     ]
     are_opposed = len(point.lines) > 1 and len({export.real > 0 for export in exports if export.real}) > 1
     return 0j if len(file_indices) > 1 or are_opposed or any(line.paired for line in point.lines) else sum(exports, 0j)
-
-
-def _check_tap_positions(terminal: CimObject, tap_changers: dict[str, list[CimObject]], archive: Archive) -> None:
-    """pypowsybl omits the taps of a transformer at a boundary point, which matter if it joins several branches."""
-    transformer = archive.get_equipment(terminal)
-    terminals = archive.terminals[transformer.id]
-    if terminal.id not in archive.windings or not all(map(archive.is_connected, terminals)):
-        return
-    for item in (item for end in terminals for item in tap_changers.get(archive.windings[end.id].id, ())):
-        step = item.parse_number("TapChanger.step", item.parse_number("TapChanger.normalStep"))
-        if step != item.parse_number("TapChanger.neutralStep"):
-            raise InputError(
-                f"{transformer.format_label()}: a transformer at step {step:g}, which is not its neutralStep, is not "
-                "supported at a boundary point with other branches; connect it to the point by a line"
-            )

@@ -45,6 +45,7 @@ class BusTable:
         self._archive, self._bus_numbers = archive, task.bus_numbers
         self._by_part: dict[str, Bus] = {}
         self._by_level: dict[str, Bus] = {}
+        self._switchyards: dict[Bus, tuple[str, float]] = {}
         self._by_section: dict[str, Bus] = {}
         self._stated_limits: set[tuple[Bus, int]] = set()  # The index is that in voltage_limits_pu.
         # By terminal id, where they differ from pypowsybl's: its bus, and whether it is connected to that bus.
@@ -79,6 +80,8 @@ class BusTable:
                 stated = np.array([level.low_voltage_limit, level.high_voltage_limit]) / level.nominal_v
                 limits = tuple(np.where(stated > 0, stated, default).tolist())
                 self.buses[key] = Bus(part.Index, part.name, level.nominal_v, limits, is_internal=is_star_point)
+                if not is_star_point:
+                    self._switchyards[self.buses[key]] = level.substation_id or level.Index, level.nominal_v
                 self._stated_limits.update((self.buses[key], index) for index in (0, 1) if stated[index] > 0)
             self._by_part[part.Index] = self._by_level[level.Index] = self.buses[key]
         for section in network.get_busbar_sections(all_attributes=True).itertuples():
@@ -185,6 +188,10 @@ class BusTable:
             return self._connections[terminal.id][0]
         bus = self._by_part.get(getattr(element, f"bus_breaker_bus{side}_id"))
         return bus or self._by_level[getattr(element, f"voltage_level{side}_id")]
+
+    def get_switchyard(self, bus: Bus) -> object:
+        """Return a key that is equal for the buses between which switches can move equipment."""
+        return self._switchyards.get(bus, bus)
 
     def get_terminal_bus(self, terminal: CimObject) -> Bus | None:
         return self._by_section.get(self._graph.get_section(terminal))

@@ -23,7 +23,7 @@ _STEADY_STATE_PROPERTIES = {
     for class_name in class_names.split()
 }
 _CONTROL_FLAG = "RegulatingCondEq.controlEnabled"
-# By property of the SSH profile: the others without which pypowsybl replaces it with its normal value, or with 0.
+# By property of the SSH profile: the others without which pypowsybl replaces it with 0.
 _REQUIRED_PROPERTIES = {
     "EnergyConsumer.p": ["EnergyConsumer.q"],
     "RotatingMachine.p": ["RotatingMachine.q"],
@@ -33,14 +33,8 @@ _REQUIRED_PROPERTIES = {
     "EnergySource.activePower": ["EnergySource.reactivePower"],
     "PowerElectronicsConnection.p": ["PowerElectronicsConnection.q"],
     "ACDCConverter.targetPpcc": ["ACDCConverter.p", "ACDCConverter.q"],
-    "ShuntCompensator.sections": [_CONTROL_FLAG],
-    "TapChanger.step": ["TapChanger.controlEnabled"],
 }
 _REQUIRED_BY_CLASS = {"AsynchronousMachine": [_CONTROL_FLAG, "AsynchronousMachine.asynchronousMachineType"]}
-_NORMAL_PROPERTIES = {
-    "ShuntCompensator.sections": "ShuntCompensator.normalSections",
-    "TapChanger.step": "TapChanger.normalStep",
-}
 _CONTROLS_WITHOUT_POWER_TARGET = ("dcCurrent", "dcVoltage", "udc", "phasePcc")
 _DC_POWER_TOLERANCE = 0.02  # Relative. It covers a converter's losses.
 _EXPONENTS = ("pVoltageExponent", "qVoltageExponent")
@@ -49,10 +43,14 @@ _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
 
 
 def check_archive(archive: Archive) -> None:
-    """Raise ``InputError`` for a missing profile, a load that depends on its voltage, or a line that is cut."""
+    """Raise ``InputError`` for a missing profile, a voltage-dependent load, a cut line or a stray tap changer."""
     problems = list(_list_missing_profiles(archive))
     if not problems:
         problems = [*_list_voltage_dependent_loads(archive), *_list_open_cuts(archive), *_list_cut_connections(archive)]
+        problems += [
+            f"{item.format_label()}: it names no TransformerEnd of the archive"
+            for item in _list_unattached_tap_changers(archive)
+        ]
     if problems:
         raise InputError(*problems)
 
@@ -138,6 +136,13 @@ def _list_cut_connections(archive: Archive) -> Iterator[str]:
                 )
 
 
+def _list_unattached_tap_changers(archive: Archive) -> Iterator[CimObject]:
+    attached_ids = {key for winding in archive.windings.values() for key in archive.tap_changers.get(winding.id, ())}
+    for item in archive.objects.values():
+        if "TapChanger.neutralStep" in item.properties and item.id not in attached_ids:
+            yield item
+
+
 def _is_zero(text: str) -> bool:
     try:
         return float(text) == 0
@@ -175,7 +180,7 @@ def check_steady_state(archive: Archive, dispatched_ids: set[str]) -> None:
         for name in sorted(item.properties.keys() & _REQUIRED_PROPERTIES.keys()):
             required = _REQUIRED_PROPERTIES[name] + _REQUIRED_BY_CLASS.get(item.class_name, [])
             missing = [other for other in required if other not in item.properties]
-            if missing and item.parse_number(name) != item.parse_number(_NORMAL_PROPERTIES.get(name, ""), 0.0):
+            if missing and item.parse_number(name) != 0:
                 problem = f"its SSH profile has {name}, but lacks the mandatory {' and '.join(missing)}"
                 problems.append(f"{item.format_label()}: {problem}")
                 break

@@ -2,11 +2,13 @@
 
 import logging
 import os
+from collections import Counter
+from collections.abc import Iterator
 from dataclasses import replace
 from operator import attrgetter
 from typing import Any
 
-from tdopf.formats.bus_branch.elements import Elements
+from tdopf.formats.bus_branch.elements import Bus, Elements
 from tdopf.formats.bus_branch.network import ConversionTask, ConvertedModel, convert_elements
 from tdopf.formats.opendss.process_pool import MAX_PROCESS_MEMORY_BYTES
 from tdopf.formats.powsybl import checks, injections
@@ -14,7 +16,8 @@ from tdopf.formats.powsybl.archive import Archive, flatten_archive, read_archive
 from tdopf.formats.powsybl.branches import list_branches
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.generators import energise_self_supplied_buses, list_generators
-from tdopf.formats.powsybl.limits import FlowLimits, apply_voltage_limits
+from tdopf.formats.powsybl.limits import FlowLimits
+from tdopf.formats.powsybl.operational_limits import apply_voltage_limits
 from tdopf.model.errors import InputError
 
 _QUOTED_LENGTH = 300
@@ -57,9 +60,10 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     buses = BusTable(network, task, set(network.get_voltage_levels().index) - level_ids, archive)
 
     get_id = attrgetter("id")
-    branches = sorted(list_branches(network, buses, archive), key=get_id)
+    siemens = injections.read_shunts(network, buses, archive)
+    branches = sorted(list_branches(network, buses, archive, siemens), key=get_id)
     apply_voltage_limits(archive, buses)
-    fixed_mva = injections.add_fixed_injections(network, buses, archive)
+    fixed_mva = injections.add_fixed_injections(network, buses, archive, siemens)
     generators = sorted(list_generators(network, buses, archive), key=get_id)
     checks.check_steady_state(archive, {generator.id for generator in generators if not generator.is_scheduled})
     generators += sorted(injections.list_compensators(network, buses, archive), key=get_id)
@@ -73,4 +77,25 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     injections.widen_compensator_ranges(elements)
     elements.warnings.extend(injections.describe_unlimited_converters(dc_lines))
     model, open_ids = convert_elements(elements, task.bus_numbers), buses.list_open_bay_ids()
-    return replace(model, open_bay_elements=tuple(name.element for name in model.names if name.id in open_ids))
+    movable_ids = {
+        *_list_movable_positions({item.id: (item.bus,) for item in generators}, buses),
+        *_list_movable_positions({item.id: item.ends for item in branches}, buses),
+    }
+    return replace(
+        model,
+        open_bay_elements=tuple(name.element for name in model.names if name.id in open_ids),
+        movable_position_elements=tuple(name.element for name in model.names if name.id in movable_ids),
+    )
+
+
+def _list_movable_positions(element_buses: dict[str, tuple[Bus, ...]], buses: BusTable) -> Iterator[str]:
+    """Yield the elements whose position among those of their buses differs from that among those of their switchyards.
+
+    No switching changes the latter, so each positional name that remains means one element in every switching state.
+    """
+    counts: Counter[tuple[str, frozenset[object]]] = Counter()
+    for identifier, ends in element_buses.items():
+        own, shared = ("bus", frozenset[object](ends)), ("switchyard", frozenset(map(buses.get_switchyard, ends)))
+        counts.update((own, shared))
+        if counts[own] != counts[shared]:
+            yield identifier

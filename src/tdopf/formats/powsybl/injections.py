@@ -8,7 +8,9 @@ import numpy as np
 from tdopf.formats.bus_branch.elements import DcLine, Elements, Generator, Interval, LoadLimit
 from tdopf.formats.powsybl.archive import Archive
 from tdopf.formats.powsybl.buses import BusTable
+from tdopf.formats.powsybl.electrical_values import compute_shunt_siemens
 from tdopf.formats.powsybl.topology import list_open_dc_equipment
+from tdopf.model.errors import InputError
 
 _UNLIMITED_VALUE = 1e300
 
@@ -38,8 +40,24 @@ def list_consumers(network: Any, buses: BusTable, archive: Archive) -> Iterator[
     return (load for load in loads if not _is_source(load, archive))
 
 
-def add_fixed_injections(network: Any, buses: BusTable, archive: Archive) -> dict[str, float]:
-    """Add the loads and the shunts at their present steps to ``buses``; return each one's MVA at nominal voltage."""
+def read_shunts(network: Any, buses: BusTable, archive: Archive) -> dict[str, complex]:
+    """Return the admittance in siemens of each connected shunt."""
+    siemens, problems = {}, []
+    for shunt in filter(buses.is_connected, network.get_shunt_compensators(all_attributes=True).itertuples()):
+        item = archive.get_object(shunt.Index)
+        try:
+            siemens[item.id] = compute_shunt_siemens(archive, item)
+        except InputError as error:
+            problems.append(item.format_problem(str(error)))
+    if problems:
+        raise InputError(*problems)
+    return siemens
+
+
+def add_fixed_injections(
+    network: Any, buses: BusTable, archive: Archive, siemens: dict[str, complex]
+) -> dict[str, float]:
+    """Add the loads and the shunts ``siemens`` to ``buses``; return each one's MVA at nominal voltage."""
     power_mva = {}
     for load in list_consumers(network, buses, archive):
         buses.get_bus(load).load_mva += complex(load.p0, load.q0)
@@ -47,8 +65,8 @@ def add_fixed_injections(network: Any, buses: BusTable, archive: Archive) -> dic
         power_mva[load.Index] = abs(complex(load.p0, load.q0))
     for shunt in filter(buses.is_connected, network.get_shunt_compensators(all_attributes=True).itertuples()):
         bus = buses.get_bus(shunt)
-        bus.shunt_mva += complex(shunt.g, shunt.b) * bus.base_kv**2
-        power_mva[shunt.Index] = abs(complex(shunt.g, shunt.b)) * bus.base_kv**2
+        bus.shunt_mva += siemens[shunt.Index] * bus.base_kv**2
+        power_mva[shunt.Index] = abs(siemens[shunt.Index]) * bus.base_kv**2
     return power_mva
 
 

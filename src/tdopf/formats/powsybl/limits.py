@@ -1,99 +1,30 @@
-"""The operational limits of a CGMES archive. pypowsybl omits some without an error, and invents others."""
+"""The assignment of a CGMES archive's limits on flows to the branches and injections whose flows they limit."""
 
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from itertools import islice
 from typing import Any
 
 import numpy as np
 from scipy.optimize import brentq
 
-from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements, Generator, LoadLimit, SharedLimit
+from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements, Generator, LoadLimit, Rating, SharedLimit
 from tdopf.formats.powsybl.archive import Archive, CimObject
-from tdopf.formats.powsybl.boundaries import get_boundary_kv
 from tdopf.formats.powsybl.buses import BusTable
+from tdopf.formats.powsybl.operational_limits import (
+    FLOW_LIMIT_CLASSES,
+    OperationalLimit,
+    list_limits,
+    select_emergency_limits,
+)
 from tdopf.formats.powsybl.topology import SwitchGraph, list_feeding_converters
 from tdopf.model.capability import compute_reactive_extent
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import UnitLimit
 
-_FLOW_LIMIT_CLASSES = ("CurrentLimit", "ApparentPowerLimit", "ActivePowerLimit")
-_KINDS = ("patl", "patlt", "tatl", "tc", "tct", "highvoltage", "lowvoltage")
-_UNLIMITED_VALUE = 1e300
 _ROUNDING_TOLERANCE = 1e-9  # Relative.
-
-
-@dataclass(frozen=True, slots=True)
-class OperationalLimit:
-    item: CimObject
-    kind: str  # In lower case.
-    value: float  # In A, MVA, MW or kV.
-    terminals: list[CimObject]
-    unit: CimObject | None  # The generating unit or battery that has the limit, which then bounds the terminals' sum.
-
-    def convert_to_mva(self, base_kv: float) -> float:
-        return self.value * (math.sqrt(3) * base_kv / 1e3 if self.item.class_name == "CurrentLimit" else 1.0)
-
-
-def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool = False) -> Iterator[OperationalLimit]:
-    """Yield the limits on AC or DC terminals. One on equipment, a line or a unit applies to all of its terminals."""
-    container_terminals: dict[str | None, list[CimObject]] = defaultdict(list)
-    units: dict[str, CimObject] = {}
-    for identifier, terminals in archive.terminals.items():
-        if (item := archive.get_object(identifier)).class_name == "ACLineSegment":
-            container_terminals[item.properties.get("Equipment.EquipmentContainer")] += terminals
-        elif len(own_units := archive.units.get(identifier, {})) == 1:
-            container_terminals[next(iter(own_units))] += terminals
-            units |= own_units
-    for item in archive.objects.values():
-        if item.class_name not in class_names:
-            continue
-        limit_set = archive.get_target(item, "OperationalLimit.OperationalLimitSet")
-        limit_type = archive.get_target(item, "OperationalLimit.OperationalLimitType")
-        terminal = archive.get_target(limit_set, "OperationalLimitSet.Terminal")
-        if "Terminal.ConductingEquipment" in terminal.properties or terminal.get_dc_equipment_id():
-            terminals, equipment_id = [terminal], ""
-        else:
-            equipment_id = limit_set.properties.get("OperationalLimitSet.Equipment", "")
-            terminals = archive.terminals.get(equipment_id) or container_terminals.get(equipment_id, [])
-            terminals = terminals or archive.dc_terminals.get(equipment_id, [])
-        terminals = [each for each in terminals if bool(each.get_dc_equipment_id()) == is_dc]
-        value = item.parse_number(f"{item.class_name}.value", item.parse_number(f"{item.class_name}.normalValue"))
-        direction = limit_type.get_literal("OperationalLimitType.direction")
-        if direction == "low" and item.class_name == "ActivePowerLimit":
-            value = abs(value)
-        is_upper_flow_limit = item.class_name in _FLOW_LIMIT_CLASSES and direction != "low"
-        if terminals and (value > 0 or is_upper_flow_limit) and value < _UNLIMITED_VALUE:
-            kind = _get_limit_kind(limit_type, item, direction)
-            yield OperationalLimit(item, kind, max(value, 0.0), terminals, units.get(equipment_id))
-
-
-def _get_limit_kind(limit_type: CimObject, limit: CimObject, direction: str) -> str:
-    """Without a stated kind or a name that is one, a limit is permanent unless it has a duration."""
-    name = limit_type.properties.get("IdentifiedObject.name", "").lower()
-    kind = limit_type.get_literal("OperationalLimitType.kind") or limit_type.get_literal(
-        "OperationalLimitType.limitType"
-    )
-    if kind or name in _KINDS:
-        return kind.lower() or name
-    is_infinite = limit_type.properties.get("OperationalLimitType.isInfiniteDuration")
-    has_duration = limit_type.parse_number("OperationalLimitType.acceptableDuration") > 0
-    if is_infinite == "false" or (has_duration and is_infinite != "true"):
-        return "tatl"
-    return f"{direction}voltage" if limit.class_name == "VoltageLimit" else "patl"
-
-
-def apply_voltage_limits(archive: Archive, buses: BusTable) -> None:
-    for limit in _list_limits(archive, ("VoltageLimit",)):
-        candidates = list(filter(None, map(buses.get_terminal_bus, limit.terminals)))
-        if candidates and limit.kind in ("highvoltage", "lowvoltage"):
-            # A limit on a whole transformer is for the winding of the nearest voltage.
-            base_kv = min((abs(bus.base_kv - limit.value), bus.base_kv) for bus in candidates)[1]
-            for bus in candidates:
-                if bus.base_kv == base_kv:
-                    buses.add_voltage_limit(bus, limit.value, is_upper=limit.kind == "highvoltage")
 
 
 class FlowLimits:
@@ -106,11 +37,9 @@ class FlowLimits:
         self._archive, self._buses, self._fixed_mva = archive, buses, fixed_mva
         self._graph = SwitchGraph(archive, network, prefers_connectivity_nodes=True)
         self._element_ids = {terminal.id: element_id for (element_id, _), terminal in buses.terminals.items()}
-        self._boundary_kv = {
-            terminal.id: get_boundary_kv(line, buses, archive)
-            for line in network.get_boundary_lines(all_attributes=True).itertuples()
-            if (terminal := buses.get_terminal(line, "_Boundary"))
-        }
+        self._ends = {terminal.id: int(side != "1") for (_, side), terminal in buses.terminals.items()}
+        self._limits = list(list_limits(archive, FLOW_LIMIT_CLASSES))
+        self._emergency_limits = select_emergency_limits(self._limits)
         self._branches = {branch.id: branch for branch in elements.branches}
         self._generators = {generator.id: generator for generator in elements.generators}
         loads = {load.id: load for bus in elements.buses for load in bus.load_limits}
@@ -129,12 +58,16 @@ class FlowLimits:
     def apply_limits(self) -> None:
         """Set the ratings of the branches and the reactive ranges of the converters."""
         bay_limits: dict[str, list[OperationalLimit]] = defaultdict(list)  # By terminal id.
-        for limit in _list_limits(self._archive, _FLOW_LIMIT_CLASSES):
-            if limit.kind != "patl":
-                continue
+        permanent = sorted((limit for limit in self._limits if limit.kind == "patl"), key=lambda limit: abs(limit.sign))
+        one_way_mw: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
+        for limit in permanent:
+            for key in self._list_directions(limit) if limit.sign else ():
+                one_way_mw[key] = min(one_way_mw[key], limit.value)
+        for limit in permanent:
             equipment = self._archive.get_equipment(limit.terminals[0])
-            is_current = limit.item.class_name == "CurrentLimit"
-            if is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
+            if limit.sign and not self._is_two_way(limit, one_way_mw):
+                self._refuse_one_way_limit(limit)
+            elif limit.is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
                 if all(map(self._archive.is_connected, limit.terminals)):
                     self._add_problem(limit, "a transformer's current limit needs OperationalLimitSet.Terminal")
             elif limit.unit:
@@ -150,11 +83,73 @@ class FlowLimits:
             self._apply_bay_limits(self._archive.objects[terminal_id], limits)
         for limit, present, returning in self._shared_limits:
             self._apply_shared_limit(limit, present, returning)
-        for limit in _list_limits(self._archive, _FLOW_LIMIT_CLASSES, is_dc=True):
+        for terminal_id, levels in self._emergency_limits.items():
+            if self._element_ids.get(terminal_id) in self._branches:
+                self._limit_branch(self._archive.objects[terminal_id], [[], *levels])
+        for limit in list_limits(self._archive, FLOW_LIMIT_CLASSES, is_dc=True):
             for terminal in limit.terminals if limit.kind == "patl" else ():
                 self._check_dc_limit(limit, terminal)
         if self._problems:
             raise InputError(*self._problems.values())
+
+    def _list_directions(self, limit: OperationalLimit) -> list[tuple[str, int]]:
+        """Return the equipment's id with each direction that ``limit`` bounds; 1 is into its first terminal."""
+        directions = []
+        for terminal in limit.terminals:
+            identifier = self._archive.get_equipment(terminal).id
+            first, *others = self._archive.terminals[identifier]
+            if len(others) == 1:
+                directions.append((identifier, limit.sign if terminal is first else -limit.sign))
+            else:
+                directions.append((terminal.id, limit.sign))
+        return directions
+
+    def _is_two_way(self, limit: OperationalLimit, one_way_mw: dict[tuple[str, int], float]) -> bool:
+        """Return whether the flow in the other direction cannot exceed the value of the one-way ``limit`` either."""
+        for terminal, (key, sign) in zip(limit.terminals, self._list_directions(limit), strict=True):
+            element_id = self._element_ids.get(terminal.id, "")
+            if generator := self._generators.get(element_id):
+                opposite_mw = max(limit.sign * power_mw for power_mw in generator.p_limits_mw)
+            elif isinstance(load := self._injections.get(element_id), LoadLimit):
+                opposite_mw = -limit.sign * load.power_mva.real
+            else:
+                opposite_mw = self._compute_largest_mva(limit, element_id) if element_id else math.inf
+            if limit.value < max(min(opposite_mw, one_way_mw[key, -sign]), 0.0):
+                return False
+        return True
+
+    def _refuse_one_way_limit(self, limit: OperationalLimit) -> None:
+        for terminal in limit.terminals:
+            element_id = self._element_ids.get(terminal.id, "")
+            element = self._branches.get(element_id) or self._generators.get(element_id)
+            if element and not element.in_service:
+                element.can_close = False
+            elif self._archive.is_connected(terminal) or self._list_bays(terminal):
+                self._add_problem(
+                    limit,
+                    "a limit that requires a flow, or bounds only one of its directions, is not supported; "
+                    "give it the direction absoluteValue, or remove it",
+                )
+
+    def _list_bays(self, terminal: CimObject) -> list[CimObject]:
+        """Return the bays that can return across the equipment of ``terminal``, if that is a switch."""
+        identifier = self._archive.get_equipment(terminal).id
+        return list(self._list_bays_across(identifier)) if identifier in self._graph.is_closed else []
+
+    def _limit_branch(self, terminal: CimObject, levels: list[list[OperationalLimit]]) -> None:
+        """Add the limits of the ratings A, B and C to the end of a branch that is ``terminal``."""
+        branch, end = self._branches[self._element_ids[terminal.id]], self._ends[terminal.id]
+        for level, limits in enumerate(levels):
+            for limit in limits:
+                rating = _create_rating(limit, end, limit.convert_to_mva(branch.ends[end].base_kv))
+                branch.ratings[level] = branch.ratings[level].intersect(rating)
+
+    def _reserve_branch_range(self, limit: OperationalLimit, terminal: CimObject) -> None:
+        """Hold a branch to its rating A, in the quantity that ``limit`` has, in every forecast and emergency."""
+        branch = self._branches[self._element_ids[terminal.id]]
+        branch.max_rating_mva = branch.ratings[0].compute_nominal_mva()
+        rating = _create_rating(limit, self._ends[terminal.id], branch.max_rating_mva)
+        branch.ratings = [each.intersect(rating) for each in branch.ratings]
 
     def _apply_unit_limit(self, limit: OperationalLimit, unit: CimObject) -> None:
         machines = [(item, self._injections.get(self._element_ids.get(item.id, ""))) for item in limit.terminals]
@@ -168,7 +163,7 @@ class FlowLimits:
         limit_mva = min(self._convert_to_mva(limit, terminal) for terminal in terminals)
         is_active_power = limit.item.class_name == "ActivePowerLimit"
         rows = np.array(sorted(self._generator_index[generator.id] for generator in generators), np.int32)
-        self._unit_limits.append(UnitLimit(unit.format_label(), rows, limit_mva, is_active_power))
+        self._unit_limits.append(UnitLimit(unit.format_label(), rows, limit_mva, is_active_power, limit.is_current))
 
     def _apply_shared_limit(
         self, limit: OperationalLimit, present: list[CimObject], returning: list[CimObject]
@@ -181,12 +176,14 @@ class FlowLimits:
             for element in elements:
                 element.can_close = False
             return
-        for element_id in element_ids:
+        for terminal, element_id in zip(returning, element_ids, strict=True):
             if generator := self._generators.get(element_id):
                 _record_injection_limit(limit, generator, self._compute_largest_mva(limit, element_id))
             else:
-                self._branches[element_id].max_rating_mva = self._compute_largest_mva(limit, element_id)
+                self._reserve_branch_range(limit, terminal)
         for terminal in present:
+            if self._element_ids.get(terminal.id) in self._branches:
+                self._reserve_branch_range(limit, terminal)
             injection = self._injections.get(self._element_ids.get(terminal.id, ""))
             if injection and (limit_mva := self._convert_to_mva(limit, terminal)) < math.inf:
                 shared = self._reduced_limits.setdefault(injection.id, SharedLimit(replace(injection), []))
@@ -202,7 +199,7 @@ class FlowLimits:
 
     def _check_dc_limit(self, limit: OperationalLimit, terminal: CimObject) -> None:
         """No forecast changes a DC line's schedule, so the limit holds always or never."""
-        is_current, flows = limit.item.class_name == "CurrentLimit", {}
+        is_current, flows = limit.is_current, {}
         for converter_id in list_feeding_converters(self._archive, terminal):
             line, end = self._converters.get(converter_id, (None, 0))
             if line and line.in_service:
@@ -212,7 +209,9 @@ class FlowLimits:
         for line_id, flow in flows.items():
             totals[line_id.removesuffix("-1") if line_id.removesuffix("-1") in flows else line_id] += flow
         for line_id, flow in totals.items():
-            if flow > limit.value * (1 + _ROUNDING_TOLERANCE):
+            if limit.value < 0:
+                self._add_problem(limit, "a limit that requires a flow is not supported; remove it")
+            elif (limit.value or limit.sign >= 0) and flow > limit.value * (1 + _ROUNDING_TOLERANCE):
                 unit = "A" if is_current else "MW"
                 self._add_problem(
                     limit,
@@ -221,11 +220,11 @@ class FlowLimits:
 
     def _convert_to_mva(self, limit: OperationalLimit, terminal: CimObject) -> float:
         bus = self._buses.get_terminal_bus(terminal)
-        return limit.convert_to_mva(self._boundary_kv.get(terminal.id, bus.base_kv)) if bus else math.inf
+        return limit.convert_to_mva(bus.base_kv) if bus else math.inf
 
     def _compute_largest_mva(self, limit: OperationalLimit, element_id: str) -> float:
         if branch := self._branches.get(element_id):
-            return branch.rating_mva or math.inf
+            return branch.ratings[0].compute_nominal_mva()
         if generator := self._generators.get(element_id):
             return _compute_largest_power(generator.p_limits_mw, generator.q_limits_mvar, limit)
         line, end = self._converters.get(element_id, (None, 0))
@@ -239,45 +238,68 @@ class FlowLimits:
 
     def _apply_limit(self, limit: OperationalLimit, terminals: list[CimObject]) -> None:
         branch_terminals = [item for item in terminals if self._element_ids.get(item.id) in self._branches]
-        for terminal in branch_terminals or terminals:
-            element_id, limit_mva = self._element_ids.get(terminal.id, ""), self._convert_to_mva(limit, terminal)
-            if (power_mva := self._compute_largest_mva(limit, element_id)) <= limit_mva:
-                if limit_mva < math.inf and element_id in self._injections:
-                    _record_injection_limit(limit, self._injections[element_id], limit_mva)
-                continue
-            if element_id in self._converters and _narrow_reactive_range(*self._converters[element_id], limit_mva):
-                continue
-            generator = self._generators.get(element_id)
-            if branch := self._branches.get(element_id) or self._branches.get(self._find_series_element(terminal)):
-                if limit_mva:
-                    branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
-                elif branch.in_service:
-                    self._add_problem(limit, f"it is 0 or less, but {branch.id!r} is in service; correct or remove it")
-                else:
-                    branch.can_close = False
-            elif generator and not generator.in_service:
-                generator.can_close = False
-            else:
-                self._add_problem(
-                    limit,
-                    f"{element_id!r} can reach {power_mva:g} MVA, above this limit of {limit_mva:g} MVA; "
-                    "a limit that can bind is supported only on a branch",
-                )
+        for terminal in branch_terminals:
+            self._apply_branch_limit(limit, terminal)
+        for terminal in () if branch_terminals else terminals:
+            self._apply_injection_limit(limit, terminal)
+
+    def _apply_branch_limit(self, limit: OperationalLimit, terminal: CimObject) -> None:
+        """``limit`` also bounds the emergency ratings, unless its own equipment has temporary limits there."""
+        branch = self._branches[self._element_ids[terminal.id]]
+        if limit.value:
+            owner = terminal if terminal in limit.terminals else limit.terminals[0]
+            self._limit_branch(terminal, [[limit], *self._emergency_limits.get(owner.id, [[limit]] * 2)])
+        elif branch.in_service:
+            self._add_problem(limit, f"it is 0 or less, but {branch.id!r} is in service; correct or remove it")
+        else:
+            branch.can_close = False
+
+    def _apply_injection_limit(self, limit: OperationalLimit, terminal: CimObject) -> None:
+        """Prefer a branch in series if the injection can exceed ``limit`` at a voltage within its bus's limits."""
+        element_id, limit_mva = self._element_ids.get(terminal.id, ""), self._convert_to_mva(limit, terminal)
+        if not (bus := self._buses.get_terminal_bus(terminal)):
+            return
+        power_mva, injection = self._compute_largest_mva(limit, element_id), self._injections.get(element_id)
+        is_shunt = element_id in self._fixed_mva and not injection
+        # The loading follows this power of the voltage.
+        exponent = 2 * is_shunt - limit.is_current
+        largest_mva = power_mva * max(max(voltage_pu, 1e-3) ** exponent for voltage_pu in bus.voltage_limits_pu)
+        if line_end := self._converters.get(element_id):
+            is_met = power_mva <= limit_mva or _narrow_reactive_range(*line_end, limit_mva)
+            if is_met:
+                _record_converter_limit(limit, *line_end, limit_mva)
+                return
+        series = self._find_series_terminal(terminal) if max(power_mva, largest_mva) > limit_mva else None
+        if series and self._element_ids.get(series.id) in self._branches:
+            self._apply_branch_limit(limit, series)
+        elif power_mva <= limit_mva:
+            if injection:
+                _record_injection_limit(limit, injection, limit_mva)
+            elif is_shunt and power_mva and limit.item.class_name != "ActivePowerLimit":
+                bus.shunt_voltage_max_pu = min(bus.shunt_voltage_max_pu, (limit_mva / power_mva) ** (1 / exponent))
+        elif isinstance(injection, Generator) and not injection.in_service:
+            injection.can_close = False
+        else:
+            self._add_problem(
+                limit,
+                f"{element_id!r} can reach {power_mva:g} MVA, above this limit of {limit_mva:g} MVA; "
+                "a limit that can bind is supported only on a branch",
+            )
 
     def _omit_busbars(self, terminals: Iterable[CimObject]) -> Iterator[CimObject]:
         return (item for item in terminals if self._archive.get_equipment(item).class_name != "BusbarSection")
 
-    def _find_series_element(self, terminal: CimObject) -> str:
-        """Return the id of the only other equipment at the bus of ``terminal``, or an empty string."""
+    def _find_series_terminal(self, terminal: CimObject) -> CimObject | None:
+        """Return the terminal of the only other equipment at the bus of ``terminal``."""
         node = self._graph.get_node(terminal)
         if self._find_bay(node) and (exits := self._list_return_nodes(terminal)):
             node = exits[0]
         others = [item for item in self._omit_busbars(self._graph.get_section_terminals(node)) if item is not terminal]
         if len(others) != 1 or self._buses.is_listed(self._buses.get_terminal_bus(others[0])):
-            return ""
+            return None
         if any(self._find_bay(other) not in (None, terminal) for other in self._graph.list_bay_exits(others[0])):
-            return ""
-        return self._element_ids.get(others[0].id, "")
+            return None
+        return others[0]
 
     def _can_carry_flow(self, terminal: CimObject) -> bool:
         """Return whether the section of ``terminal`` has equipment other than a bay."""
@@ -373,8 +395,23 @@ class FlowLimits:
         return [*in_series, *present] if present else returning
 
 
+def _create_rating(limit: OperationalLimit, end: int, limit_mva: float) -> Rating:
+    if not limit.is_current:
+        return Rating(limit_mva)
+    return Rating(mva_per_pu=(math.inf, limit_mva) if end else (limit_mva, math.inf))
+
+
+def _record_converter_limit(limit: OperationalLimit, line: DcLine, end: int, limit_mva: float) -> None:
+    if limit.is_current and limit_mva:
+        line.max_mva_per_pu = (
+            Rating(mva_per_pu=line.max_mva_per_pu).intersect(_create_rating(limit, end, limit_mva)).mva_per_pu
+        )
+
+
 def _record_injection_limit(limit: OperationalLimit, injection: Generator | LoadLimit, limit_mva: float) -> None:
-    """Keep a limit that the model's own values meet, since a forecast can raise them."""
+    """Keep a limit that the model's own values meet, since a forecast can raise them or lower the voltage."""
+    if limit.is_current:
+        injection.max_mva_per_pu = min(injection.max_mva_per_pu, limit_mva)
     is_active_power = limit.item.class_name == "ActivePowerLimit"
     if isinstance(injection, Generator):
         limit_mw = limit_mva

@@ -1,10 +1,22 @@
 """Lines and switching devices."""
 
-from tdopf.formats.bus_branch.elements import Branch
+import math
+
+from tdopf.formats.bus_branch.elements import Branch, Rating
 from tdopf.formats.raw.context import Context
 from tdopf.formats.raw.records import Record
 
 SWITCH_STATUSES = (0, 1, 2)  # Open, closed and stuck closed.
+
+
+def parse_ratings(record: Record, is_current: bool, *, has_star_point: bool = False) -> list[Rating]:
+    """Return the ratings A, B and C; 0 means the preceding one. A current is stated as its MVA at 1 pu."""
+    ratings = [Rating()]
+    for name in ("RATEA", "RATEB", "RATEC"):
+        value = record.parse_number(name)
+        rating = Rating(mva_per_pu=(value, math.inf if has_star_point else value)) if is_current else Rating(value)
+        ratings.append(rating if value else ratings[-1])
+    return ratings[1:]
 
 
 def convert_line(record: Record, context: Context) -> Branch:
@@ -17,7 +29,7 @@ def convert_line(record: Record, context: Context) -> Branch:
         (first, second),
         record.parse_flag("STATUS"),
         impedance_pu=record.parse_complex("R", "X") * scale,
-        rating_mva=record.parse_number("RATEA"),
+        ratings=parse_ratings(record, context.file.has_line_currents),
         charging_pu=record.parse_number("B") / scale,
         end_shunts_pu=(record.parse_complex("GI", "BI") / scale, record.parse_complex("GJ", "BJ") / scale),
         line_number=record.line_number,
@@ -32,6 +44,6 @@ def convert_switching_device(record: Record, context: Context) -> Branch:
         (first, second),
         record.parse_code("STATUS", SWITCH_STATUSES) != 0,
         impedance_pu=1j * record.parse_number("X") * context.impedance_scale,
-        rating_mva=record.parse_number("RATEA"),
+        ratings=parse_ratings(record, context.file.has_line_currents),
         line_number=record.line_number,
     )

@@ -41,13 +41,13 @@ def _list_specifications(version: int) -> dict[str, str]:
     def select_fields(text: str, *versions: int) -> str:
         return text if version in versions else ""
 
-    further_ratings = " ".join(f"RATE{index}" for index in range(2, 13)) if version >= 34 else "RATEB RATEC"
-    ratings = f"RATEA=0 [{further_ratings}]"  # From version 34, RATEA is called RATE1.
+    further_ratings = select_fields(f"[{' '.join(f'RATE{index}' for index in range(4, 13))}]", 34, 35)
+    ratings = f"RATEA=0 RATEB=0 RATEC=0 {further_ratings}"  # From version 34, they are called RATE1 to RATE3.
     # Version 34 appends the node of a substation to a record. Version 35 has it after the node's bus.
     node, last_node = select_fields("[NODE]", 35), select_fields("[NODE]", 34)
     blocks = " ".join(f"{select_fields(f'S{index}', 35)} N{index} B{index}" for index in range(1, 9))
     return {
-        "header": "IC=0 SBASE=100 REV [XFRRAT NXFRAT BASFRQ]",
+        "header": "IC=0 SBASE=100 REV XFRRAT=0 NXFRAT=0 [BASFRQ]",
         "bus": "I NAME BASKV=0 IDE=1 [AREA ZONE OWNER] VM=1 VA=0 NVHI=0 NVLO=0 [EVHI EVLO]",
         "load": "I ID=1 STATUS=1 [AREA ZONE] PL=0 QL=0 IP=0 IQ=0 YP=0 YQ=0 [OWNER SCALE INTRPT] "
         + select_fields("DGENP=0 DGENQ=0 DGENF=0 [LOADTYPE]", 34, 35),

@@ -44,6 +44,8 @@ class RawFile:
     version: int
     base_mva: float
     sections: dict[str, list[Record]]
+    has_transformer_currents: bool  # Their ratings are currents.
+    has_line_currents: bool  # Those of all other branches are.
 
 
 def parse_sections(text: str) -> RawFile:
@@ -52,11 +54,15 @@ def parse_sections(text: str) -> RawFile:
     lines = list(dropwhile(lambda line: not line[1].strip(), lines))
     if not lines:
         raise InputError("the file is empty")
-    version, base_mva = _parse_header(*lines[0])
-    return RawFile(version, base_mva, _SectionReader(version, lines[3:]).read_sections())
+    version, header = _parse_header(*lines[0])
+    base_mva, are_currents = (
+        header.parse_positive("SBASE"),
+        [header.parse_number(name) > 0 for name in ("XFRRAT", "NXFRAT")],
+    )
+    return RawFile(version, base_mva, _SectionReader(version, lines[3:]).read_sections(), *are_currents)
 
 
-def _parse_header(line_number: int, line: str) -> tuple[int, float]:
+def _parse_header(line_number: int, line: str) -> tuple[int, Record]:
     if line.startswith(("\xff\xfe", "\xfe\xff")):
         raise InputError("the file is encoded as UTF-16; save it as UTF-8")
     header = Record(get_layouts(VERSIONS[0])["header"], line_number, split_fields(line))
@@ -69,7 +75,7 @@ def _parse_header(line_number: int, line: str) -> tuple[int, float]:
         )
     if header.parse_flag("IC"):
         raise header.create_field_error("IC", "a file of changes is not supported; export the whole case")
-    return int(version), header.parse_positive("SBASE")
+    return int(version), header
 
 
 def _is_terminator(fields: list[str]) -> bool:

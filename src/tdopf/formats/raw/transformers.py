@@ -8,6 +8,7 @@ import math
 from typing import NamedTuple
 
 from tdopf.formats.bus_branch.elements import BASE_MVA, INTERNAL_VOLTAGE_LIMITS_PU, Branch, Bus
+from tdopf.formats.raw.branches import parse_ratings
 from tdopf.formats.raw.context import Context
 from tdopf.formats.raw.records import Record
 
@@ -42,7 +43,7 @@ def _convert_two_windings(record: Record, context: Context) -> Transformer:
         (first, second),
         record.parse_flag("STATUS"),
         impedance_pu=_compute_impedance(record, "1-2", context) * second_ratio**2,
-        rating_mva=first_winding.parse_number("RATEA"),
+        ratings=parse_ratings(first_winding, context.file.has_transformer_currents),
         tap_ratio=_compute_ratio(record, first_winding, first) / second_ratio,
         shift_deg=first_winding.parse_number("ANG"),
         line_number=record.line_number,
@@ -66,7 +67,7 @@ def _convert_three_windings(record: Record, context: Context) -> Transformer:
             (bus, star_point),
             index in closed_windings,
             impedance_pu=sum(impedances) / 2 - impedances[index],
-            rating_mva=winding.parse_number("RATEA"),
+            ratings=parse_ratings(winding, context.file.has_transformer_currents, has_star_point=True),
             tap_ratio=_compute_ratio(record, winding, bus),
             shift_deg=winding.parse_number("ANG"),
             line_number=winding.line_number,

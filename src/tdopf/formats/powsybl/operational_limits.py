@@ -1,0 +1,117 @@
+"""The operational limits of a CGMES archive. pypowsybl omits some without an error, and invents others."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from operator import attrgetter
+
+from tdopf.formats.powsybl.archive import Archive, CimObject
+from tdopf.formats.powsybl.buses import BusTable
+
+FLOW_LIMIT_CLASSES = ("CurrentLimit", "ApparentPowerLimit", "ActivePowerLimit")
+_KINDS = ("patl", "patlt", "tatl", "tc", "tct", "highvoltage", "lowvoltage", "alarmvoltage", "warningvoltage")
+_UNLIMITED_VALUE = 1e300
+_SHORTEST_EMERGENCY_S = 300.0  # A temporary limit that does not last for an interval cannot apply to a steady state.
+
+
+@dataclass(frozen=True, slots=True)
+class OperationalLimit:
+    item: CimObject
+    kind: str  # In lower case.
+    value: float  # In A, MVA, MW or kV.
+    terminals: list[CimObject]
+    unit: CimObject | None  # The generating unit or battery that has the limit, which then bounds the terminals' sum.
+    # 1 or -1 if it limits only the power into or out of its terminal. A negative ``value`` then requires a flow.
+    sign: int = 0
+    duration_s: float = math.inf
+
+    @property
+    def is_current(self) -> bool:
+        return self.item.class_name == "CurrentLimit"
+
+    def convert_to_mva(self, base_kv: float) -> float:
+        """Return a current as its power at 1 pu."""
+        return self.value * (math.sqrt(3) * base_kv / 1e3 if self.is_current else 1.0)
+
+
+def list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool = False) -> Iterator[OperationalLimit]:
+    """Yield the limits on AC or DC terminals. One on equipment, a line or a unit applies to all of its terminals."""
+    container_terminals: dict[str | None, list[CimObject]] = defaultdict(list)
+    units: dict[str, CimObject] = {}
+    for identifier, terminals in archive.terminals.items():
+        if (item := archive.get_object(identifier)).class_name == "ACLineSegment":
+            container_terminals[item.properties.get("Equipment.EquipmentContainer")] += terminals
+        elif len(own_units := archive.units.get(identifier, {})) == 1:
+            container_terminals[next(iter(own_units))] += terminals
+            units |= own_units
+    for item in archive.objects.values():
+        if item.class_name not in class_names:
+            continue
+        limit_set = archive.get_target(item, "OperationalLimit.OperationalLimitSet")
+        limit_type = archive.get_target(item, "OperationalLimit.OperationalLimitType")
+        terminal = archive.get_target(limit_set, "OperationalLimitSet.Terminal")
+        if "Terminal.ConductingEquipment" in terminal.properties or terminal.get_dc_equipment_id():
+            terminals, equipment_id = [terminal], ""
+        else:
+            equipment_id = limit_set.properties.get("OperationalLimitSet.Equipment", "")
+            terminals = archive.terminals.get(equipment_id) or container_terminals.get(equipment_id, [])
+            terminals = terminals or archive.dc_terminals.get(equipment_id, [])
+        terminals = [each for each in terminals if bool(each.get_dc_equipment_id()) == is_dc]
+        value = item.parse_number(f"{item.class_name}.value", item.parse_number(f"{item.class_name}.normalValue"))
+        direction = limit_type.get_literal("OperationalLimitType.direction")
+        if not (terminals and value < _UNLIMITED_VALUE):
+            continue
+        unit, sign = units.get(equipment_id), 0
+        is_minimum_magnitude = direction == "low" and item.class_name != "ActivePowerLimit"
+        if value <= 0 and (is_minimum_magnitude or item.class_name == "VoltageLimit"):
+            continue
+        if direction == "low" and item.class_name != "VoltageLimit":
+            value, sign = -value, -1
+        elif direction == "high" and item.class_name == "ActivePowerLimit" and not unit:
+            sign = 1
+        duration_s = limit_type.parse_number("OperationalLimitType.acceptableDuration", 0.0) or math.inf
+        kind = _get_limit_kind(limit_type, item, direction)
+        yield OperationalLimit(item, kind, value if sign else max(value, 0.0), terminals, unit, sign, duration_s)
+
+
+def _get_limit_kind(limit_type: CimObject, limit: CimObject, direction: str) -> str:
+    """Without a kind or a name that tells its duration, a limit is permanent unless it has a duration."""
+    name = limit_type.properties.get("IdentifiedObject.name", "").lower()
+    kind = limit_type.get_literal("OperationalLimitType.kind") or limit_type.get_literal(
+        "OperationalLimitType.limitType"
+    )
+    if (kind := kind.lower() or name) not in _KINDS:
+        is_infinite = limit_type.properties.get("OperationalLimitType.isInfiniteDuration")
+        has_duration = limit_type.parse_number("OperationalLimitType.acceptableDuration") > 0
+        kind = "tatl" if is_infinite == "false" or (has_duration and is_infinite != "true") else "patl"
+    return f"{direction}voltage" if kind == "patl" and limit.class_name == "VoltageLimit" else kind
+
+
+def select_emergency_limits(limits: Iterable[OperationalLimit]) -> dict[str, list[list[OperationalLimit]]]:
+    """Return, by terminal id, the temporary limits of each class that are the ratings B, then those that are C.
+
+    The lowest of all sets applies for each duration. B is the lowest of those, and C the highest.
+    """
+    lowest: dict[tuple[str, str], dict[float, OperationalLimit]] = defaultdict(dict)
+    for limit in sorted(limits, key=attrgetter("value")):
+        if limit.kind == "tatl" and limit.value > 0 and limit.duration_s >= _SHORTEST_EMERGENCY_S:
+            for terminal in limit.terminals:
+                lowest[terminal.id, limit.item.class_name].setdefault(limit.duration_s, limit)
+    selected: dict[str, list[list[OperationalLimit]]] = {}
+    for (terminal_id, _), by_duration in lowest.items():
+        ascending, (rating_b, rating_c) = list(by_duration.values()), selected.setdefault(terminal_id, [[], []])
+        rating_b.append(ascending[0])
+        rating_c.append(ascending[-1])
+    return selected
+
+
+def apply_voltage_limits(archive: Archive, buses: BusTable) -> None:
+    for limit in list_limits(archive, ("VoltageLimit",)):
+        candidates = list(filter(None, map(buses.get_terminal_bus, limit.terminals)))
+        if candidates and limit.kind in ("highvoltage", "lowvoltage"):
+            # A limit on a whole transformer is for the winding of the nearest voltage.
+            base_kv = min((abs(bus.base_kv - limit.value), bus.base_kv) for bus in candidates)[1]
+            for bus in candidates:
+                if bus.base_kv == base_kv:
+                    buses.add_voltage_limit(bus, limit.value, is_upper=limit.kind == "highvoltage")
