@@ -10,6 +10,6 @@ after its study had been submitted.
 
 **Fix.** The resource of a study or replay is its case ID.
 
-**Cost.** A withdrawal of a study that takes over 0.3 s can get 503 if a concurrent submission shares its bucket, one of 1,024.
+**Cost.** A withdrawal of a study can get 412 if a concurrent submission shares its bucket, one of its grid's 256.
 
-**Test.** `TestDelayedStudy` in `tests/service/test_delayed_requests.py`.
+**Test.** `test_submission_and_withdrawal_of_one_case_conflict` in `tests/service/test_delayed_requests.py`.

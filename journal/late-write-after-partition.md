@@ -34,3 +34,5 @@ connection, and only after a deletion of its grid's name or a withdrawal that sh
 uses part of the 0.3 s within which writes count as concurrent, so more simultaneous writes to one path get 503.
 
 Tests: `tests/service/test_closed_connections.py`.
+
+The mechanism described here has since been [replaced by `If-Match`](late-writes.md), and deleted with its tests.

@@ -1,48 +1,46 @@
-# A late write undid a later one, unless its client cancelled it
+# A late write undid a later one
 
-Found by the second fault audit, which fixed it only for clients that cancel. With plain HTTP, a resumed gateway still deleted
-a grid that had been added again, restored a retention period or a revoked token, and gave a forecast to a grid's successor.
-A handler read the present state, so its compare-and-swap could not tell that the request was older than that state.
+Found by the second fault audit. A resumed gateway deleted a grid that had been added again, restored a retention period or a revoked
+token, and gave a forecast to a grid's successor. A handler read the present state, so its compare-and-swap could not tell that the request was
+older than that state.
 
-## Fix
+## What failed: dating a request at the gateway
 
-`service/write_fence.py` adds conditions to every etcd write of a request.
+The first fix, up to 7f6e97a7, required that no conflicting write had followed the request's arrival by more than 0.3 s. It needed a stall detector for the event
+loop, the [cluster's time](suspended-gateway-applies-late-write.md), and a [probe](late-write-after-partition.md) of the client's socket through netlink and
+[two private attributes of asyncio](probe-read-as-success.md). It still [refused a sole writer](sole-writer-conflict.md).
 
-- Each write stores its attempt's ID under a hash of its path and of its grid. Each route has its own buckets, and all
-  spellings and revisions of a forecast time are one path. It requires that the keys of conflicting writes
-  are no newer than a revision from within 0.3 s of its arrival. Slow uploads are therefore unaffected, unless they conflict.
-- A submission conflicts with the deletion of its grid and the withdrawal of its path. Any other write conflicts with every
-  write of its path, also one that changed nothing. A grid's deletion conflicts with every write to that grid.
-- After a stall of the event loop, the requests in the sockets count as having arrived when the stall began.
-- A write is refused if etcd first answers over 5 s after its arrival, or if its connection has closed by then. A
-  [probe](late-write-after-partition.md) finds the closed connections whose FIN has not arrived.
-- An independent test of the clients held a deletion in TCP between the gateway and etcd, past its 503 and a later publication.
-  The conditions are part of the transaction, so they stop that too. The client now also cancels a write after a 503.
+It could not be complete. HAProxy 2.6 with `maxconn 1` queued a change of policy, and delivered it after its client had timed out and made another change. That undid the later change in
+3 of 3 runs. Had the client waited instead, the gateway would have received the same packets at the same times, and would have had to apply
+the write. Only the client knows what its request is based on.
+
+## Fix: the client dates it
+
+The table of conflicts remains, but the revision comes from `If-Match` (`service/preconditions.py`). Each write stores its request's ID under keys of its
+grid or token. A tag holds their newest revision, and a checksum of the resource and of etcd's history ID. Each transaction of the write requires that the keys of conflicting
+writes are no newer than the tag, or than a key with its own ID. The latter makes a repetition after a lost response succeed.
 
 | Option | Why not |
 |---|---|
-| Refuse every write in progress after any gap in etcd's answers | Each etcd election would fail all uploads and imports |
-| One key for all writes of a grid | A batch's upload would refuse every slow forecast |
-| The kernel's time of the last received segment | A large upload continues after the pause, and a paused virtual machine has none |
-
-## What no server can detect
-
-A proxy that holds a request and then delivers it on an open connection presents the same bytes as a client that sends it
-then. So does the network, if a client gives up but leaves its socket open. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
-code until its host is upgraded: that of 2ed56e9 ignores cancellations, and neither it nor 09ab128 has these conditions.
-
-HAProxy 2.6 does hold requests. With `maxconn 1` and a long poll in progress, it queued a change of policy, and delivered it after
-its client had timed out and made another change. That undid the later change in 3 of 3 runs, and in 0 of 3 with `option abortonclose`.
-Had the client waited instead, the gateway would have received the same packets at the same times, and would have had to apply
-the write. So any rule that refuses the first refuses the second too. Dating a request by its connection does not help, since a proxy
-can connect late. Requiring a request ID or a precondition would refuse every existing plain HTTP client.
+| The revision of the grid's record as the tag | Every start and publication of a case changes it, and a write that changes nothing does not |
+| An exact match with the grid's one tag | A batch's upload would refuse every forecast and change of policy |
+| Require the header for every write | It breaks every plain HTTP submitter. The three required writes are those that lose data or access |
+| Send it only for those three | The client's forecasts and models would be safe only once cancelled, which a killed command never does |
+| The client repeats every 412 with the new tag | A deletion that a proxy holds while its client waits would remove the next grid, and a rotation would restore a revoked token |
+| Buckets that all grids share, as before | Another grid's write could be newer than this grid's tag, which would then never match |
 
 ## Costs
 
-One more etcd read for each write, and one more commit for each that is no submission. A slow write that overlaps a conflicting
-one gets 503. At most 1,024 small keys for each route and kind of write remain in etcd.
+- A client reads the tag before each write that is no submission, and before its first submission to a grid. So `tdopf submit` makes one more request.
+- A submission without `If-Match` saves the etcd read that every write made. It has lost the protection by timing, except that a gateway drops it
+  if the connection is already closed.
+- A deletion gets 412 if any write to its grid falls between the read of its tag and its commit. The client tries 100 times.
+- The keys of 7f6e97a7 under `last-writes/` stay in etcd, unused.
 
-A review suspected that a batch's upload keeps `grid delete` at 503. It succeeded in 10 of 10 runs, with storage nodes or etcd paused in eight. With
-etcd paused 92% of the time, two of four deletions had one attempt refused. Slower etcd can refuse more, since a deletion must not remove a later study.
+## During an upgrade
 
-Tests: `tests/service/test_delayed_requests.py`.
+A gateway of an earlier release ignores `If-Match`, records no write, and keeps its own bugs. So a rotation, deletion, withdrawal or change of retention gets 409 until every host is
+upgraded, and the client sends none of them to a gateway that has no tags. An earlier client can still make them through an earlier gateway: no
+upgraded host takes part in that request, and etcd accepts any host's certificate. The price is that a leaked token stays valid until the upgrade is finished.
+
+Tests: `tests/service/test_delayed_requests.py` and `test_writes_during_upgrade.py`. The history campaign resends each cycle's deletion, rotation and change of retention.

@@ -39,3 +39,5 @@ address translation forwards a connection to a plain HTTP gateway, only the FIN 
 
 Tests: `tests/service/test_closed_connections.py`. Its simulated network delay now runs against HTTPS, since it keeps the
 client's socket open while the request is handled. Over plain HTTP the socket is really closed, with the FIN queued behind unread data.
+
+The mechanism described here has since been [replaced by `If-Match`](late-writes.md), and deleted with its tests.

@@ -13,8 +13,7 @@
 - A gateway answers 503 to a token that is behind its counter, until another gateway restores the rotation or any `resume` replaces it.
   It also stores a lost counter again.
 - Hosts that are rebuilt from `init`'s directories start without a recovery. `resume --accept-data-loss` now replaces the initial tokens of a cluster without grids.
-  Until then they are valid: every disk is as at the first start, so nothing can tell. That has a strict expected failure. Rejected: creating the tokens at
-  the first start, or letting `init`'s directories expire. Both would break first starts that work.
+  Creating the tokens at the first start was rejected here, wrongly, as breaking first starts. It is now [the fix](init-revives-tokens.md).
 - A generated token with one flipped bit in `tokens.json` is no edit. One that the operator chose still is, since `secret-1` to `secret-3` flips one bit too.
 
 A second independent test cut a host off before the command's end. Its gateway then refused every token while `/readyz` gave 200. That now gives 503, and

@@ -17,7 +17,7 @@ The [fence](late-writes.md) dates a request by the last etcd revision that its g
 A slow read could lower the known revision after a write had raised it, which allows the same refusal on one gateway. That was found by
 reading. Now only a loss of etcd's data lowers it. The error message also claimed that the other write came later, which the gateway does not know.
 
-## What remains
+## What remained
 
 A gateway that was paused, or got no answer from etcd, cannot order a request against the writes of that period. It refuses,
 since the other choice could undo a later write. The Python client and the command line repeat the write.
@@ -34,5 +34,8 @@ write. It has the same bytes and the same etcd state in both cases, and one of t
 | Watch the keys, or delay each response until all gateways have read etcd again | The gateway in question receives nothing from etcd |
 | The client sends the revision of its previous write | It needs a new header, and helps only the clients that already repeat the write |
 
-Tests: `test_only_a_loss_of_data_lowers_the_known_etcd_revision` in `tests/service/test_token_propagation.py`, and the expected failure
-`test_sole_writer_can_move_to_a_paused_gateway` in `tests/service/test_delayed_requests.py`.
+## Resolution
+
+The last option was built as [`If-Match`](late-writes.md), and the gateway no longer dates requests.
+
+Test: `test_sole_writer_can_move_to_a_paused_gateway` in `tests/service/test_delayed_requests.py`.

@@ -6,10 +6,13 @@
 
 **Cause.** Those were the fallback after a read timeout of 1 s.
 
-**Fix.** The command then reads each member's own copy, which needs no quorum, and takes the newest. Any majority has every completed rotation.
+**First fix.** The command read each member's own copy, and took the newest. With fewer than a majority it warned, and printed tokens that could be revoked, because
+printing none breaks scripts that read a stopped cluster's.
 
-**Limit.** With fewer members it prints the newest tokens that it knows, and warns. Printing none would break scripts that read a stopped or starting cluster's.
+**Fix.** It needs the evidence that a gateway needs: an etcd quorum, or a member's copy whose generation a majority of every storage group confirms. A majority of copies is not
+enough, since one may come from an old disk. It also prints none while a replacement is pending, or if etcd is behind the storage nodes. A token that it cannot confirm would get 503
+from every gateway anyway.
 
-**Cost.** Without a quorum, the command takes up to 3 s longer, and starts a temporary etcd on a copy of each stopped member.
+**Cost.** `token` and `tokens` are null for a stopped cluster. Without a quorum, the command takes up to 4 s longer.
 
 **Test.** `tests/cluster/supervisor/test_status_tokens.py`.

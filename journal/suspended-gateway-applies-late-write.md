@@ -13,3 +13,5 @@ Without their answers, no later write counts as concurrent.
 **Cost.** With several hosts, a write makes one more round trip if etcd has changed since the gateway's last read.
 
 **Test.** `tests/service/test_suspended_host.py`.
+
+`If-Match` has since replaced the timing. The test remains.

@@ -7,5 +7,6 @@ with another UTC offset. By reading, 1,000 batch studies gave a concurrent `grid
 
 **Fix.** It hashes the forecast time in UTC and without its revision, and each route has its own buckets.
 
-**Tests.** `test_delayed_forecast_yields_to_a_withdrawal_that_spells_its_time_differently` and
-`test_batch_study_does_not_conflict_with_the_upload_of_another_grid` in `tests/service/test_delayed_requests.py`.
+Each grid now has its own buckets too.
+
+**Test.** `test_submission_and_withdrawal_of_one_case_conflict` in `tests/service/test_delayed_requests.py`.

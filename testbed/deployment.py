@@ -12,6 +12,7 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.supervisor.daemon import spawn_supervisor
 from tdopf.cluster.supervisor.messages import GET_PROCESSES
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
+from tdopf.cluster.supervisor.status_tokens import read_current_tokens
 from testbed.cluster import RunningCluster, wait_until
 
 
@@ -21,6 +22,16 @@ class RunningDeployment(RunningCluster):
     def __init__(self, path, network=None):
         super().__init__(path)
         self.network = network
+
+    @property
+    def tokens(self):
+        self.wait_for_tokens()
+        return super().tokens
+
+    def wait_for_tokens(self):
+        """The gateways create the first tokens, and ``cluster status`` saves them in the administrator's directory."""
+        if self.config.get_nodes(Role.GATEWAY):
+            wait_until(lambda: self.directory.read_tokens().admin or self.run(read_current_tokens))
 
     def get_host(self, name):
         return RunningCluster(self.path / "hosts" / name)
@@ -79,6 +90,7 @@ def start_deployment(
             deployment.start_host(name)
         deployment.wait_until_ready(timeout=900)
         deployment.wait_for_supervisors()
+        deployment.wait_for_tokens()
         yield deployment
     finally:
         deployment.destroy()

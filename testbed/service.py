@@ -59,6 +59,10 @@ def open_http(cluster, token=None, gateway_index=0):
     return httpx.Client(base_url=cluster.urls[gateway_index], headers=headers, timeout=120)
 
 
+def read_if_match(http, grid):
+    return {"If-Match": http.get(f"/v1/grids/{grid}/etag").raise_for_status().headers["ETag"]}
+
+
 @contextmanager
 def reconfigure_gateway(cluster, **changes):
     """Restart gateway-1 with ``changes`` to the cluster's configuration, and undo both on exit."""

@@ -19,7 +19,6 @@ from msgspec import UNSET, UnsetType
 from tdopf.api import batches, types
 from tdopf.api.batch_upload import upload_studies
 from tdopf.api.errors import (
-    AccessDeniedError,
     ConflictError,
     ExpiredError,
     InvalidRequestError,
@@ -29,6 +28,7 @@ from tdopf.api.errors import (
 )
 from tdopf.api.freshness import CaseFile, add_freshness, get_freshness
 from tdopf.api.gateways import GatewayPool, decode_reply, format_path
+from tdopf.api.preconditions import Precondition, Repetition, has_retention_period
 from tdopf.api.result import Result
 from tdopf.model.forecast_time import format_revision
 
@@ -90,6 +90,7 @@ class Client:
                     partial(_read_import_events, report_progress),
                     headers={"Content-Type": types.BUNDLE_MEDIA_TYPE, "Accept": types.JSON_LINES_MEDIA_TYPE},
                     body=bundle,
+                    precondition=_create_precondition(name, Repetition.ALWAYS),
                 )
 
     def list_grids(self) -> list[types.GridInfo]:
@@ -100,7 +101,8 @@ class Client:
 
     def delete_grid(self, grid: str) -> None:
         """Delete ``grid`` with all of its model versions, cases and results. This cannot be undone."""
-        self._gateways.request_no_content("DELETE", format_path("grids", grid))
+        precondition = _create_precondition(grid, requires_etag=True)
+        self._gateways.request_no_content("DELETE", format_path("grids", grid), precondition=precondition)
 
     def list_model_versions(self, grid: str) -> list[types.ModelInfo]:
         return self._gateways.request_json("GET", format_path("grids", grid, "models"), list[types.ModelInfo])
@@ -119,12 +121,14 @@ class Client:
         update = types.PolicyUpdate(
             is_priority, interval_seconds, result_retention_seconds, nodes_retention_seconds, screens_contingencies
         )
+        repetition = Repetition.NEVER if has_retention_period(update) else Repetition.SAME_GRID
         return self._gateways.request_json(
             "PATCH",
             format_path("grids", grid, "policy"),
             types.GridInfo,
             headers={"Content-Type": types.JSON_MEDIA_TYPE},
             body=msgspec.json.encode(update),
+            precondition=_create_precondition(grid, repetition, requires_etag=has_retention_period(update)),
         )
 
     def submit_forecast(
@@ -132,7 +136,7 @@ class Client:
     ) -> types.Case:
         """Submit a CSV or Parquet file, its bytes, or a data frame. Returns once the forecast is durable."""
         path = format_path("grids", grid, "forecasts", _format_case_id(forecast_time))
-        return self._send_table("PUT", path, forecast, {"deadline": deadline})
+        return self._send_table(grid, "PUT", path, forecast, {"deadline": deadline})
 
     def correct_forecast(
         self, grid: str, forecast: ForecastTable, forecast_time: str | datetime, *, deadline: float | None = None
@@ -153,12 +157,14 @@ class Client:
             warning = f"this table is already case {case.case_id}; to solve it again, submit it for {next_id}"
             return msgspec.structs.replace(case, warnings=(warning,))
         query: dict[str, object] = {"deadline": deadline, "file_name": _get_file_name(forecast)}
-        return self._send_table("PUT", format_path("grids", grid, "forecasts", next_id), table, query)
+        return self._send_table(grid, "PUT", format_path("grids", grid, "forecasts", next_id), table, query)
 
     def withdraw_case(self, grid: str, case_id: CaseId) -> types.Case:
         """End an unpublished case, so that it neither blocks earlier forecast times nor makes ``latest`` stale."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
-        return self._gateways.request_json("DELETE", path, types.Case)
+        return self._gateways.request_json(
+            "DELETE", path, types.Case, precondition=_create_precondition(grid, requires_etag=True)
+        )
 
     def submit_study(
         self,
@@ -170,12 +176,18 @@ class Client:
     ) -> types.Case:
         """Submit a case that is solved, verified and stored, but never becomes ``latest``."""
         query = {"time": forecast_time and _format_case_id(forecast_time), **_create_study_query(deadline)}
-        return self._send_table("POST", format_path("grids", grid, "studies"), forecast, query)
+        return self._send_table(grid, "POST", format_path("grids", grid, "studies"), forecast, query)
 
     def replay_case(self, grid: str, case_id: CaseId, *, deadline: float | None = None) -> types.Case:
         """Solve a stored case again as a study, on its own model version and from its own initial state."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "replays")
-        return self._gateways.request_json("POST", path, types.Case, query=_create_study_query(deadline))
+        return self._gateways.request_json(
+            "POST",
+            path,
+            types.Case,
+            query=_create_study_query(deadline),
+            precondition=_create_precondition(grid, reuses_etag=True),
+        )
 
     def submit_batch(
         self,
@@ -201,11 +213,17 @@ class Client:
         batch_id = batch_id or uuid.uuid4().hex[-12:]
         path = format_path("grids", grid, "batches", batch_id)
         body = msgspec.json.encode(batches.BatchRequest(len(tables), deadline, stores_nodes))
+        precondition = _create_precondition(grid, reuses_etag=True)
         self._gateways.request_json(
-            "PUT", path, batches.Batch, headers={"Content-Type": types.JSON_MEDIA_TYPE}, body=body
+            "PUT",
+            path,
+            batches.Batch,
+            headers={"Content-Type": types.JSON_MEDIA_TYPE},
+            body=body,
+            precondition=precondition,
         )
         readers = [(label, partial(_read_table, table)) for label, table in tables]
-        upload_studies(self._gateways, path, readers, report_progress)
+        upload_studies(self._gateways, path, precondition, readers, report_progress)
         return self.get_batch(grid, batch_id)
 
     def get_batch(self, grid: str, batch_id: str, *, wait: float = 0.0) -> batches.Batch:
@@ -235,7 +253,8 @@ class Client:
 
     def cancel_batch(self, grid: str, batch_id: str) -> batches.Batch:
         """Withdraw the batch's pending studies, and refuse further ones. Finished studies keep their results."""
-        return self._gateways.request_json("DELETE", format_path("grids", grid, "batches", batch_id), batches.Batch)
+        path = format_path("grids", grid, "batches", batch_id)
+        return self._gateways.request_json("DELETE", path, batches.Batch, precondition=_create_precondition(grid))
 
     def get_batch_summary(self, grid: str, batch_id: str) -> list[batches.StudySummary]:
         """Return one row for each submitted study, in the order of submission."""
@@ -350,7 +369,8 @@ class Client:
 
     def acknowledge_metadata_loss(self, grid: str) -> None:
         """Resume serving ``grid`` although etcd has lost some of its publications."""
-        self._gateways.request_no_content("POST", format_path("grids", grid, "acknowledge-loss"))
+        path = format_path("grids", grid, "acknowledge-loss")
+        self._gateways.request_no_content("POST", path, precondition=_create_precondition(grid))
 
     def rotate_token(
         self,
@@ -362,17 +382,16 @@ class Client:
         """Return the new token: ``token`` or a random one. Earlier ones expire within ``overlap_seconds``."""
         token = token or f"{scope}-{secrets.token_hex(24)}"
         body = msgspec.json.encode(types.TokenUpdate(token, overlap_seconds))
-        send_update = partial(self._gateways.request_no_content, "PUT", format_path("tokens", scope), body=body)
-        headers = {"Content-Type": types.JSON_MEDIA_TYPE}
-        new_authorization = {"Authorization": f"Bearer {token}"} if scope == "admin" and token.isascii() else {}
+        path = format_path("tokens", scope)
         try:
-            try:
-                send_update(headers=headers, cancellation_headers=new_authorization)
-            except AccessDeniedError as error:
-                if scope != "admin" or error.status_code != 401:
-                    raise
-                # An attempt whose response was lost may have revoked this client's own token.
-                send_update(headers=headers | new_authorization)
+            self._gateways.request_no_content(
+                "PUT",
+                path,
+                precondition=Precondition(path, Repetition.NEVER, requires_etag=True),
+                headers={"Content-Type": types.JSON_MEDIA_TYPE},
+                body=body,
+                next_token=token if scope == "admin" and token.isascii() and token.isprintable() else None,
+            )
         except UnavailableError as error:
             message = f"{error}. The rotation may have taken effect: if so, the {scope} token is now {token}"
             raise UnavailableError(message, error.status_code) from error
@@ -395,10 +414,24 @@ class Client:
         )
         return has_failed or case.model_number != self.get_grid(case.grid).model.number
 
-    def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
+    def _send_table(
+        self, grid: str, method: str, path: str, forecast: ForecastTable, query: dict[str, object]
+    ) -> types.Case:
         body, query = _read_table(forecast), {"file_name": _get_file_name(forecast)} | query
         headers = {"Content-Type": types.detect_table_media_type(body)}
-        return self._gateways.request_json(method, path, types.Case, query=query, headers=headers, body=body)
+        return self._gateways.request_json(
+            method,
+            path,
+            types.Case,
+            query=query,
+            headers=headers,
+            body=body,
+            precondition=_create_precondition(grid, reuses_etag=True),
+        )
+
+
+def _create_precondition(grid: str, repetition: Repetition = Repetition.SAME_GRID, **options: bool) -> Precondition:
+    return Precondition(format_path("grids", grid, "etag"), repetition, **options)
 
 
 def _get_file_name(table: ForecastTable) -> str | None:

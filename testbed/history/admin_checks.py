@@ -108,6 +108,12 @@ def check_deletions(events: list[Event]) -> Iterator[str]:
                 yield f"{event.url} served {case_id} at {event.started}, after its grid's deletion at {deleted_before}"
 
 
+def check_resent_writes(events: list[Event]) -> Iterator[str]:
+    for event in _select_events(events, Operation.RESEND):
+        if event.status_code not in (None, 412, 429, 503):
+            yield f"{event.url} gave {event.status_code} at {event.started} for a write with the old ETag {event.etag}"
+
+
 def check_addition(events: list[Event]) -> Iterator[str]:
     """A grid exists from its addition to its deletion."""
     for event in events:

@@ -20,6 +20,7 @@ def iterate_request_checks(all_events, outages=(), clock_tolerance_seconds=2.0):
     """Yield the checks that need neither result files nor audit logs."""
     yield "status_codes", client_checks.check_status_codes(all_events)
     yield "tokens", admin_checks.check_tokens(all_events)
+    yield "delayed_writes", admin_checks.check_resent_writes(all_events)
     yield "deletion", admin_checks.check_deletions(all_events)
     for incarnation in admin_checks.split_incarnations(all_events):
         events, cases = incarnation.events, incarnation.cases

@@ -228,5 +228,6 @@ def check_status_codes(events):
     """``check_tokens`` decides whether a 401 is permitted, and ``check_retention`` whether a 410 is."""
     for event in events:
         success_codes = (204,) if event.operation in (Operation.DELETE_GRID, Operation.ROTATE_TOKEN) else (200, 202)
-        if event.status_code not in (None, *success_codes, 401, 404, 409, 410, 429, 503):
+        refusals = (401, 404, 409, 410, 429, 503, *([412] if event.etag else []))
+        if event.status_code not in (None, *success_codes, *refusals):
             yield f"{event.operation} of {event.case_id} at {event.started} gave {event.status_code}: {event.body}"

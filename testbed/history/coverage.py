@@ -15,7 +15,11 @@ _OUTCOMES_IN_EACH_MINORITY_FAULT = {
     "tokens": {"rotate_token 204", "read_latest 401", "read_latest 200", "submit 202"},
     "studies": {"create_batch 202", "cancel_batch 200", "submit 409", "withdraw 200", "status published"},
 }
-_OUTCOMES_IN_CAMPAIGN = {"corrections": {"withdraw 200", "status withdrawn"}, "studies": {"status withdrawn"}}
+_OUTCOMES_IN_CAMPAIGN = {
+    "corrections": {"withdraw 200", "status withdrawn"},
+    "studies": {"status withdrawn"},
+    **{name: {"resend 412"} for name in ("retention", "deletion", "tokens")},
+}
 _REVOKED_OPERATIONS = (Operation.READ_FILE, Operation.SUBMIT, Operation.WITHDRAW)
 
 

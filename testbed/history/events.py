@@ -38,6 +38,7 @@ class Operation(StrEnum):
     CREATE_BATCH = "create_batch"
     READ_BATCH = "read_batch"
     CANCEL_BATCH = "cancel_batch"
+    RESEND = "resend"  # A copy of an earlier write, which a proxy delivers after a conflicting one.
 
 
 class Phase(StrEnum):
@@ -64,6 +65,7 @@ class Event(msgspec.Struct, omit_defaults=True):
     request: dict[str, Any] = {}  # The JSON body that was sent.
     scope: str = ""  # Of ``token``; for ROTATE_TOKEN, of the new token.
     batch_id: str = ""  # Only for the operations on a batch, which have no ``case_id``.
+    etag: str = ""  # What a write sent as If-Match.
 
     @property
     def is_success(self):

@@ -6,7 +6,7 @@ import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
 
@@ -20,6 +20,13 @@ _MAX_REVISION = 9  # Up to here, case IDs sort as text.
 _REQUEST_TIMEOUT_SECONDS = 3.0
 _RECOVERY_TIMEOUT_SECONDS = 180.0
 _ROTATION_TIMEOUT_SECONDS = 10.0  # A revocation takes 1.5 s without any fault.
+_OVERWRITES = (
+    Operation.WITHDRAW,
+    Operation.DELETE_GRID,
+    Operation.SET_POLICY,
+    Operation.ROTATE_TOKEN,
+    Operation.CANCEL_BATCH,
+)
 _ROUTES = {
     Operation.SUBMIT: ("PUT", "grids/{grid}/forecasts/{time}-r{revision}"),
     Operation.WITHDRAW: ("DELETE", "grids/{grid}/forecasts/{case_id}"),
@@ -53,6 +60,7 @@ class Recorder:
             timeout=_REQUEST_TIMEOUT_SECONDS,
             trust_env=False,
         )
+        self._etags = {}  # By the path that gives them. A submission reuses its grid's until it gets 412.
         self._case_ids = sorted({event.case_id for event in history.read_events()} - {""})
         self.restart_case_ids(max(self._case_ids, default=_FIRST_CASE_ID))
 
@@ -79,17 +87,27 @@ class Recorder:
         method, template = _ROUTES[event.operation]
         return method, template.format(grid=self.grid_name, time=forecast_time, revision=revision, **names), {}
 
-    def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, **fields):
-        """Send and record one request. ``fields`` are the event's further fields, such as ``token``."""
+    def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, original=None, **fields):
+        """Send and record one request. ``fields`` are the event's further fields, such as ``token``.
+
+        ``original`` is the event that ``Operation.RESEND`` repeats.
+        """
         event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, **fields)
         event.phase = self.phase
-        method, route, query = self.format_route(event)
+        if original:
+            event.request, event.etag = original.request, original.etag
+        method, route, query = self.format_route(original or event)
+        etag_path = self._format_etag_path(operation, event.scope)
         path = f"{url}/v1/{route}"
         headers = {"Authorization": f"Bearer {event.token}"} if event.token else {}
         timeout = _ROTATION_TIMEOUT_SECONDS if operation is Operation.ROTATE_TOKEN else _REQUEST_TIMEOUT_SECONDS
+        if operation is Operation.SUBMIT:
+            event.digest = self.history.store_blob(table)
         try:
+            if method != "GET":
+                event.etag = event.etag or self._etags.get(etag_path) or self._read_etag(url, etag_path)
+                headers |= {"If-Match": event.etag} if event.etag else {}
             if operation is Operation.SUBMIT:
-                event.digest = self.history.store_blob(table)
                 headers["Content-Type"] = "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"
                 query |= {"deadline": deadline} if deadline else {}
                 response = self._http.request(method, path, content=table, params=query, headers=headers)
@@ -101,6 +119,8 @@ class Recorder:
             event.ended, event.body = time.time(), {"error": repr(error)}
         else:
             event.ended, event.status_code = time.time(), response.status_code
+            if event.status_code == 412:
+                self._etags.pop(etag_path, None)
             if event.is_success and operation in (Operation.READ_TABLE, Operation.READ_FILE):
                 event.digest = self.history.store_blob(response.content)
             elif event.status_code != 204:
@@ -119,7 +139,10 @@ class Recorder:
         is_default = urls is None
         urls = urls or list(self.failover_urls)
         expiry = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
-        while (event := self.send_request(urls[0], operation, case_id, **options)).status_code in (None, 429, 500, 503):
+        if operation in _OVERWRITES:
+            self._refresh_etag(self._format_etag_path(operation, options.get("scope")))
+        retried_codes = (None, 429, 500, 503, *([] if operation is Operation.RESEND else [412]))
+        while (event := self.send_request(urls[0], operation, case_id, **options)).status_code in retried_codes:
             if time.monotonic() > expiry:
                 raise TimeoutError(f"no gateway answered within {_RECOVERY_TIMEOUT_SECONDS} s; last attempt: {event}")
             urls.append(urls.pop(0))
@@ -127,6 +150,21 @@ class Recorder:
         if is_default:
             self.failover_urls = urls
         return event
+
+    def _format_etag_path(self, operation, scope):
+        return f"tokens/{scope}" if operation is Operation.ROTATE_TOKEN else f"grids/{self.grid_name}/etag"
+
+    def _read_etag(self, url, path):
+        """Return an empty string if the gateway's release has no entity tags."""
+        if (response := self._http.get(f"{url}/v1/{path}")).status_code in (404, 405):
+            return ""
+        self._etags[path] = etag = response.raise_for_status().headers["ETag"]
+        return etag
+
+    def _refresh_etag(self, path):
+        """Ask the gateway that answered last, so that a failing one receives the write itself, with a current tag."""
+        with suppress(httpx.HTTPError):
+            self._read_etag(self.failover_urls[0], path)
 
     def wait_for_case(self, event, urls=None):
         expiry = time.monotonic() + event.body.get("deadline_seconds", 0) + _RECOVERY_TIMEOUT_SECONDS

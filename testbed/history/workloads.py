@@ -33,6 +33,9 @@ class Workload:
         case_id = self.audit.allocate_case_id()
         return self.audit.retry_request(Operation.SUBMIT, case_id, table=table, deadline=600.0, **fields)
 
+    def resend_write(self, original: Event) -> None:
+        self.audit.retry_request(Operation.RESEND, original=original)
+
     def publish_forecast(self) -> str:
         return self.audit.wait_for_case(self.submit_forecast()).case_id
 
@@ -65,15 +68,16 @@ class RetentionWorkload(Workload):
         older_id, latest_id = self.publish_forecast(), self.publish_forecast()
         for case_id in (previous_id, older_id):
             self.audit.read_case(case_id)
-        self._set_periods(self.generator.uniform(2.5, 3.5), self.generator.uniform(0.1, 1.0))
+        shortening = self._set_periods(self.generator.uniform(2.5, 3.5), self.generator.uniform(0.1, 1.0))
         for file_name in ("nodes.parquet", "summary.json"):
             self._wait_for_expiry(older_id, file_name)
             self.audit.retry_request(Operation.READ_FILE, latest_id, file_name=file_name)
         self._set_periods(None, None)
+        self.resend_write(shortening)
 
-    def _set_periods(self, result_seconds: float | None, nodes_seconds: float | None) -> None:
+    def _set_periods(self, result_seconds: float | None, nodes_seconds: float | None) -> Event:
         request = {"result_retention_seconds": result_seconds, "nodes_retention_seconds": nodes_seconds}
-        self.audit.retry_request(Operation.SET_POLICY, request=request)
+        return self.audit.retry_request(Operation.SET_POLICY, request=request)
 
     def _wait_for_expiry(self, case_id: str, file_name: str) -> None:
         wait_until(
@@ -96,10 +100,11 @@ class DeletionWorkload(Workload):
         audit.record_read_back(self._case_ids, urls=[])
         audit.phase = Phase.DELETION
         self._case_ids.append(self.submit_forecast().case_id)
-        audit.retry_request(Operation.DELETE_GRID)
+        deletion = audit.retry_request(Operation.DELETE_GRID)
         audit.retry_request(Operation.READ_FILE, self._case_ids[0], file_name=self.generator.choice(RESULT_FILES))
         audit.add_grid(retried_errors=[UnavailableError])
         audit.phase = Phase.LOAD
+        self.resend_write(deletion)
         for case_id in self._case_ids:
             audit.retry_request(Operation.READ_STATUS, case_id)
         audit.restart_case_ids()
@@ -171,6 +176,7 @@ class TokenWorkload(Workload):
         super().__init__(audit, generator)
         self._tokens = {"read": audit.cluster.tokens.read, "submit": audit.cluster.tokens.submit}
         self._revoked_tokens: dict[str, list[str]] = {"read": [], "submit": []}
+        self._rotations: dict[str, Event] = {}
         self._newest_id = max(audit.published_ids)
 
     def run_cycle(self) -> None:
@@ -179,7 +185,9 @@ class TokenWorkload(Workload):
             for overlap_seconds in self.generator.choice([(0,), (86_400, 0)]):
                 self._use_token(scope, previous_token)
                 request = {"token": token, "overlap_seconds": overlap_seconds}
-                self.audit.retry_request(Operation.ROTATE_TOKEN, scope=scope, request=request)
+                rotation = self.audit.retry_request(Operation.ROTATE_TOKEN, scope=scope, request=request)
+            self.resend_write(self._rotations.get(scope, rotation))
+            self._rotations[scope] = rotation
             self._tokens[scope] = token
             self._revoked_tokens[scope].append(previous_token)
             self.audit.retry_request(Operation.READ_LATEST, scope=scope, token=previous_token)

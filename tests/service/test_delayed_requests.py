@@ -1,68 +1,300 @@
-"""A paused gateway holds a write that the client completes on another one. Resuming it must not undo a later write."""
+"""A paused gateway or a proxy holds a write, or loses its response. It must not undo a later write."""
 
-import itertools
-import time
-import zlib
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection
 
+import httpx
 import pytest
-from msgspec import json
 
-from tdopf.api.errors import NotFoundError
-from tdopf.api.types import REQUEST_ID_HEADER, TokenUpdate
+from tdopf.api.errors import PreconditionFailedError
+from tdopf.api.types import REQUEST_ID_HEADER
 from tdopf.client import Client
+from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.config.directory import generate_tokens
-from tdopf.cluster.config.schema import Role
 from tdopf.formats.grid.bundle import pack_grid_bundle
 from testbed.cluster import wait_until
-from testbed.service import FEEDER_ROWS, encode_forecast, format_interval, open_http, publish_forecast, write_grid
+from testbed.service import (
+    FEEDER_ROWS,
+    encode_forecast,
+    format_interval,
+    open_http,
+    publish_forecast,
+    read_if_match,
+    write_grid,
+)
 
 
-@contextmanager
-def delay_first_write(cluster, method, path):
-    """Yield a client whose first write also reaches a paused gateway. On exit, that gateway has handled it."""
-    name = cluster.get_node_names(Role.GATEWAY)[0]
-    with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
-        cluster.pause_node(name)
+def send_head(cluster, method, path, body_size=0, token=None, headers=None):
+    """Return a plain HTTP connection to the first gateway, on which a request's headers have been sent."""
+    connection = HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120)
+    connection.putrequest(method, f"/v1/{path}")
+    connection.putheader("Authorization", f"Bearer {token or cluster.tokens.admin}")
+    connection.putheader("Content-Length", body_size)
+    for name, value in (headers or {}).items():
+        connection.putheader(name, value)
+    connection.endheaders()
+    return closing(connection)
+
+
+def read_token_status(cluster, token):
+    with open_http(cluster, token) as http:
+        return http.get("/v1/grids").status_code
+
+
+@pytest.fixture
+def intercept_write(monkeypatch):
+    """Return a function that passes the next write of any client to ``handle(send)``, as a proxy would."""
+    handlers, handle_request = [], httpx.HTTPTransport.handle_request
+
+    def forward_request(transport, request):
+        def send():
+            (response := handle_request(transport, request)).read()
+            return response
+
+        if handlers and request.method not in ("GET", "HEAD"):
+            request.read()
+            return handlers.pop()(send)
+        return handle_request(transport, request)
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", forward_request)
+    return handlers.append
+
+
+@pytest.fixture
+def hold_write(intercept_write):
+    """Return a function after which the next write reaches its gateway only once ``run_meanwhile`` has returned."""
+    return lambda run_meanwhile: intercept_write(lambda send: (run_meanwhile(), send())[1])
+
+
+@pytest.fixture
+def lose_response(intercept_write):
+    def lose_next_response(run_meanwhile=lambda: None):
+        def handle_write(send):
+            assert send().is_success
+            run_meanwhile()
+            raise httpx.ReadError("the proxy lost the response")
+
+        intercept_write(handle_write)
+
+    return lose_next_response
+
+
+@pytest.fixture
+def abandon_write(intercept_write):
+    """Return a context manager that holds the write of a client that exits without cancelling it, and then sends it."""
+
+    @contextmanager
+    def hold_until_exit(write):
+        def handle_write(send):
+            sends.append(send)
+            raise InterruptedError
+
+        sends = []
+        intercept_write(handle_write)
+        with pytest.raises(InterruptedError):
+            write()
+        yield
+        response = sends[0]()
+        assert b'"status_code":412' in response.content
+
+    return hold_until_exit
+
+
+@pytest.fixture
+def add_again(client, grid, tmp_path):
+    return lambda: (client.delete_grid(grid), client.add_grid(tmp_path / "grid"))
+
+
+def test_paused_gateway_applies_no_write_that_another_one_has_completed(cluster, client, grid, tmp_path):
+    path = f"grids/{grid}/forecasts/{format_interval(9)}"
+    with Client(cluster.urls, cluster.tokens.admin, timeout=60) as delayed_client:
+        delayed_client.submit_study(grid, encode_forecast())  # The next submission needs no request for a tag.
+        cluster.pause_node("gateway-0")
         try:
-            yield client
+            delayed_client.submit_forecast(grid, encode_forecast(), format_interval(9))
+            delayed_client.delete_grid(grid)
+            delayed_client.add_grid(tmp_path / "grid")
         finally:
-            cluster.resume_node(name)
-        wait_until(lambda: f'"method":"{method}","path":"/v1/{path}' in cluster.read_log(name))
-
-
-def test_delayed_deletion_keeps_the_next_grid_of_that_name(cluster, client, grid, tmp_path):
-    with delay_first_write(cluster, "DELETE", f"grids/{grid}") as delayed_client:
-        delayed_client.delete_grid(grid)
-        delayed_client.add_grid(tmp_path / "grid")
-    assert client.get_grid(grid).name == grid
-
-
-def test_delayed_forecast_is_not_accepted_by_the_next_grid_of_that_name(cluster, client, grid, tmp_path):
-    with delay_first_write(cluster, "PUT", f"grids/{grid}/forecasts") as delayed_client:
-        delayed_client.submit_forecast(grid, encode_forecast(), format_interval(9))
-        delayed_client.delete_grid(grid)
-        delayed_client.add_grid(tmp_path / "grid")
+            cluster.resume_node("gateway-0")
+        wait_until(lambda: f'"method":"PUT","path":"/v1/{path}' in cluster.read_log("gateway-0"))
     assert client.list_cases(grid) == []
 
 
-def test_delayed_policy_update_does_not_restore_a_retention_period(cluster, client, grid):
-    with delay_first_write(cluster, "PATCH", f"grids/{grid}/policy") as delayed_client:
-        delayed_client.update_policy(grid, result_retention_seconds=60)
-        delayed_client.update_policy(grid, result_retention_seconds=None)
+def test_abandoned_writes_leave_the_next_grid_of_that_name_unchanged(client, grid, add_again, abandon_write):
+    publish_forecast(client, grid, 0)
+    with (
+        abandon_write(lambda: client.delete_grid(grid)),
+        abandon_write(lambda: client.submit_forecast(grid, encode_forecast(), format_interval(9))),
+        abandon_write(lambda: client.submit_study(grid, encode_forecast())),
+        abandon_write(lambda: client.replay_case(grid, format_interval(0))),
+        abandon_write(lambda: client.submit_batch(grid, [encode_forecast()])),
+        abandon_write(lambda: client.withdraw_case(grid, format_interval(0))),
+        abandon_write(lambda: client.update_policy(grid, is_priority=False)),
+        abandon_write(lambda: client.acknowledge_metadata_loss(grid)),
+    ):
+        add_again()
+    assert client.list_cases(grid) + client.list_cases(grid, studies=True) + client.list_batches(grid) == []
+    assert client.get_grid(grid).policy.is_priority
+
+
+def test_abandoned_overwrites_yield_to_later_writes(client, grid, tmp_path, abandon_write):
+    with abandon_write(lambda: client.delete_grid(grid)):
+        client.submit_forecast(grid, encode_forecast(), format_interval(0))
+    with abandon_write(lambda: client.update_policy(grid, result_retention_seconds=60)):
+        client.update_policy(grid, result_retention_seconds=None)  # It changes nothing.
+    with abandon_write(lambda: client.add_grid(write_grid(tmp_path / "earlier", grid, FEEDER_ROWS[:1]))):
+        client.add_grid(tmp_path / "grid")
+    info = client.get_grid(grid)
+    assert (len(client.list_cases(grid)), info.policy.result_retention_seconds, info.model.number) == (1, None, 1)
+
+
+def test_delayed_rotation_does_not_restore_a_revoked_token(cluster, client, abandon_write, hold_write, lose_response):
+    def replace_token():
+        client.rotate_token("read", token, overlap_seconds=5)
+        client.rotate_token("read", overlap_seconds=0)
+
+    token = generate_tokens().read
+    with abandon_write(lambda: client.rotate_token("read", token)):
+        replace_token()
+    for delay_write in (hold_write, lose_response):
+        delay_write(replace_token)
+        with pytest.raises(PreconditionFailedError, match="conflicting write to /v1/tokens/read"):
+            client.rotate_token("read", token)
+    assert read_token_status(cluster, token) == 401
+
+
+def test_waiting_client_repeats_no_write_for_the_next_grid(client, grid, add_again, hold_write, lose_response):
+    for delay_write in (hold_write, lose_response):
+        delay_write(add_again)
+        with pytest.raises(PreconditionFailedError):
+            client.delete_grid(grid)
+    hold_write(lambda: client.update_policy(grid, result_retention_seconds=None))
+    with pytest.raises(PreconditionFailedError):
+        client.update_policy(grid, result_retention_seconds=60)
     assert client.get_grid(grid).policy.result_retention_seconds is None
 
 
-def test_delayed_rotation_does_not_restore_a_revoked_admin_token(cluster):
-    """The first rotation revokes the token of the client that has to cancel it."""
-    with delay_first_write(cluster, "PUT", "tokens/admin") as delayed_client:
-        revoked_token = delayed_client.rotate_token("admin", overlap_seconds=0)
-        with Client(cluster.urls[1:], revoked_token, timeout=60) as next_client:
-            next_client.rotate_token("admin", cluster.tokens.admin, overlap_seconds=0)
-    for token, expected_status in ((revoked_token, 401), (cluster.tokens.admin, 200)):
-        with open_http(cluster, token) as http:
-            assert http.get("/v1/grids").status_code == expected_status
+def test_waiting_client_completes_its_writes_to_the_same_grid(cluster, client, grid, add_again, hold_write):
+    with Client(cluster.urls, cluster.tokens.submit, timeout=60) as submitter:
+        submitter.submit_study(grid, encode_forecast())
+        add_again()  # This outdates the tag that the submitter reuses.
+        submitter.submit_study(grid, encode_forecast())
+        hold_write(lambda: client.update_policy(grid, interval_seconds=10))
+        assert not client.update_policy(grid, is_priority=False).policy.is_priority
+        hold_write(lambda: submitter.submit_study(grid, encode_forecast()))
+        client.delete_grid(grid)
+    assert grid not in [each.name for each in client.list_grids()]
+
+
+def test_write_whose_response_was_lost_succeeds(client, grid, tmp_path, lose_response):
+    lose_response(lambda: client.submit_study(grid, encode_forecast()))
+    assert client.update_policy(grid, result_retention_seconds=60).policy.result_retention_seconds == 60
+    lose_response()
+    client.delete_grid(grid)
+    lose_response()
+    assert client.add_grid(tmp_path / "grid").grid.model.number == 1
+
+
+def test_rotation_whose_lost_response_revoked_its_own_token_succeeds(cluster, lose_response):
+    with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
+        lose_response()
+        token = client.rotate_token("admin", overlap_seconds=0)
+    assert [read_token_status(cluster, each) for each in (cluster.tokens.admin, token)] == [401, 200]
+    with Client(cluster.urls, token, timeout=60) as client:
+        client.rotate_token("admin", cluster.tokens.admin, overlap_seconds=0)
+
+
+def test_destructive_writes_require_the_etag_of_their_own_resource(http, client, grid):
+    path, token = f"/v1/grids/{grid}", generate_tokens().read
+    for method, url, body, etag_url in (
+        ("PUT", "/v1/tokens/read", {"token": token}, "/v1/tokens/read"),
+        ("PATCH", f"{path}/policy", {"nodes_retention_seconds": None}, path),
+        ("DELETE", path, None, path),
+    ):
+        etag, other_etag = (http.get(each).headers["ETag"] for each in (etag_url, "/v1/grids/other/etag"))
+        future_etag = etag[:-1] + '000"'
+        for if_match, expected_status in ((None, 428), ("*", 428), ("x", 412), (other_etag, 412), (future_etag, 412)):
+            response = http.request(method, url, json=body, headers={"If-Match": if_match} if if_match else {})
+            assert response.status_code == expected_status
+            assert f"GET {etag_url}" in response.json()["error"]
+        assert http.get(etag_url).headers["ETag"] == etag
+        statuses = [http.request(method, url, json=body, headers={"If-Match": f"W/{etag}"}).status_code for _ in "12"]
+        assert statuses == [200 if method == "PATCH" else 204, 412]
+
+
+def test_etag_outlasts_the_writes_that_do_not_conflict(http, client, grid):
+    headers = read_if_match(http, grid)
+    publish_forecast(client, grid, 0)
+    client.submit_batch(grid, [encode_forecast()])
+    assert http.patch(f"/v1/grids/{grid}/policy", json={"result_retention_seconds": 60}, headers=headers).is_success
+    url = f"/v1/grids/{grid}/forecasts/{format_interval(1)}"
+    assert http.put(url, content=encode_forecast(), headers=headers).status_code == 202
+
+
+def test_submission_and_withdrawal_of_one_case_conflict(client, http, grid):
+    def send_request(method, path, headers=None):
+        return http.request(method, f"/v1/grids/{grid}/{path}", content=encode_forecast(), headers=headers).status_code
+
+    publish_forecast(client, grid, 0)
+    http.put(f"/v1/grids/{grid}/batches/a", json={"study_count": 2}).raise_for_status()
+    for method, path, case_id in (
+        ("PUT", "forecasts/2025-06-21T12:10:00+02:00", "2025-06-21T10:10:00Z"),
+        ("PUT", "forecasts/2025-06-21T10:15:00Z-r0", "2025-06-21T10:15:00Z"),
+        ("POST", "studies?request_id=x", "study-x"),
+        ("POST", "forecasts/latest/replays?request_id=y", "study-y"),
+        ("PUT", "batches/a/studies/1", "study-a.0001"),
+    ):
+        earlier_headers = read_if_match(http, grid)
+        assert send_request("DELETE", f"forecasts/{case_id}") == 404
+        assert send_request(method, path, earlier_headers) == 412
+        assert send_request("GET", f"forecasts/{case_id}") == 404
+        earlier_headers = read_if_match(http, grid)
+        assert send_request(method, path, earlier_headers) == 202
+        assert send_request("DELETE", f"forecasts/{case_id}", earlier_headers) == 412
+        assert client.get_case(grid, case_id).status != "withdrawn"
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["replaced", "deleted"])
+def test_transaction_refuses_a_model_whose_tag_was_outdated_during_its_upload(
+    cluster, client, http, grid, tmp_path, is_deleted
+):
+    """The deletion bypasses the gateways, as that of an earlier release does, so only its tombstone shows it."""
+    pack_grid_bundle(write_grid(tmp_path / "earlier", grid, FEEDER_ROWS[:1]), tmp_path / "bundle")
+    bundle = (tmp_path / "bundle").read_bytes()
+    with send_head(cluster, "PUT", f"grids/{grid}", len(bundle), headers=read_if_match(http, grid)) as connection:
+        wait_until(lambda: any((cluster.directory.get_node_directory("gateway-0") / "uploads").iterdir()))
+        if is_deleted:
+            cluster.run(lambda context: GridStore(context.etcd, context.blobs).delete_grid(grid))
+        else:
+            client.add_grid(tmp_path / "grid")
+        connection.send(bundle)
+        assert connection.getresponse().status == 412
+    assert [each.model.number for each in client.list_grids() if each.name == grid] == ([] if is_deleted else [1])
+
+
+def test_write_that_arrives_with_the_end_of_its_connection_changes_nothing(cluster, client, http, grid):
+    """Both arrive together after a partition between a gateway and a client that has given up."""
+    headers = read_if_match(http, grid)
+    cluster.pause_node("gateway-0")
+    try:
+        with send_head(cluster, "DELETE", f"grids/{grid}", headers=headers):
+            pass
+    finally:
+        cluster.resume_node("gateway-0")
+    wait_until(lambda: f'"method":"DELETE","path":"/v1/grids/{grid}"' in cluster.read_log("gateway-0"))
+    assert client.get_grid(grid).name == grid
+
+
+def test_sole_writer_can_move_to_a_paused_gateway(cluster, grid):
+    cluster.pause_node("gateway-0")
+    try:
+        with open_http(cluster, gateway_index=1) as http:
+            http.patch(f"/v1/grids/{grid}/policy", json={"interval_seconds": 10}).raise_for_status()
+            request = send_head(cluster, "DELETE", f"grids/{grid}", headers=read_if_match(http, grid))
+    finally:
+        cluster.resume_node("gateway-0")
+    with request as connection:
+        assert connection.getresponse().status == 204
 
 
 def test_cancellation_affects_only_its_request_id(http, client, grid):
@@ -74,89 +306,6 @@ def test_cancellation_affects_only_its_request_id(http, client, grid):
     assert [set_interval("other", 10), set_interval("cancelled", 20), set_interval("../a", 30)] == [200, 409, 422]
     assert set_interval(b"\xff", 40) == 422
     assert client.get_grid(grid).policy.interval_seconds == 10
-
-
-def send_head(cluster, method, path, body_size=0, token=None):
-    """Return a plain HTTP connection to the first gateway, on which a request's headers have been sent."""
-    connection = HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120)
-    connection.putrequest(method, f"/v1/{path}")
-    connection.putheader("Authorization", f"Bearer {token or cluster.tokens.admin}")
-    connection.putheader("Content-Length", body_size)
-    connection.endheaders()
-    return closing(connection)
-
-
-@contextmanager
-def delay_plain_write(cluster, method, path, body=b""):
-    """Send a write without a request ID to a paused gateway, and yield a client of the other. On exit it is refused."""
-    cluster.pause_node("gateway-0")
-    with send_head(cluster, method, path, len(body)) as connection:
-        try:
-            connection.send(body)
-            time.sleep(0.5)  # The timeout of its client.
-            with Client(cluster.urls[1:], cluster.tokens.admin, timeout=60) as other_client:
-                yield other_client
-        finally:
-            cluster.resume_node("gateway-0")
-        assert connection.getresponse().status == 503
-
-
-def test_uncancelled_deletion_keeps_the_next_grid_of_that_name(cluster, client, grid, tmp_path):
-    with delay_plain_write(cluster, "DELETE", f"grids/{grid}") as other_client:
-        other_client.delete_grid(grid)
-        other_client.add_grid(tmp_path / "grid")
-    assert client.get_grid(grid).name == grid
-
-
-def test_uncancelled_deletion_keeps_a_later_forecast(cluster, client, grid):
-    with delay_plain_write(cluster, "DELETE", f"grids/{grid}") as other_client:
-        other_client.submit_forecast(grid, encode_forecast(), format_interval(0))
-    assert len(client.list_cases(grid)) == 1
-
-
-def test_uncancelled_forecast_is_not_accepted_by_the_next_grid_of_that_name(cluster, client, grid, tmp_path):
-    with delay_plain_write(cluster, "PUT", f"grids/{grid}/forecasts/{format_interval(9)}", encode_forecast()) as other:
-        other.delete_grid(grid)
-        other.add_grid(tmp_path / "grid")
-    assert client.list_cases(grid) == []
-
-
-def test_uncancelled_policy_update_yields_to_a_later_one_that_changed_nothing(cluster, client, grid):
-    with delay_plain_write(cluster, "PATCH", f"grids/{grid}/policy", b'{"result_retention_seconds": 60}') as other:
-        other.update_policy(grid, result_retention_seconds=None)
-    assert client.get_grid(grid).policy.result_retention_seconds is None
-
-
-def test_uncancelled_rotation_does_not_restore_a_revoked_token(cluster):
-    token = generate_tokens().read
-    with delay_plain_write(cluster, "PUT", "tokens/read", json.encode(TokenUpdate(token, 0))) as other_client:
-        other_client.rotate_token("read", token, overlap_seconds=5)
-        other_client.rotate_token("read", overlap_seconds=0)
-    with open_http(cluster, token) as http:
-        assert http.get("/v1/grids").status_code == 401
-
-
-def test_model_whose_upload_was_delayed_does_not_replace_a_later_one(cluster, client, grid, tmp_path):
-    pack_grid_bundle(write_grid(tmp_path / "earlier", grid, FEEDER_ROWS[:1]), tmp_path / "bundle")
-    bundle = (tmp_path / "bundle").read_bytes()
-    with send_head(cluster, "PUT", f"grids/{grid}", len(bundle)) as connection:
-        wait_until(lambda: any((cluster.directory.get_node_directory("gateway-0") / "uploads").iterdir()))
-        client.add_grid(tmp_path / "grid")
-        connection.send(bundle)
-        assert connection.getresponse().status == 503
-    assert client.get_grid(grid).model.number == 1
-
-
-def test_write_that_arrives_with_the_end_of_its_connection_changes_nothing(cluster, client, grid):
-    """Both arrive together after a partition between a gateway and a client that has given up."""
-    cluster.pause_node("gateway-0")
-    try:
-        with send_head(cluster, "DELETE", f"grids/{grid}"):
-            pass
-    finally:
-        cluster.resume_node("gateway-0")
-    wait_until(lambda: f'"method":"DELETE","path":"/v1/grids/{grid}"' in cluster.read_log("gateway-0"))
-    assert client.get_grid(grid).name == grid
 
 
 def test_body_that_follows_a_revocation_changes_nothing(cluster, client, grid):
@@ -183,89 +332,3 @@ def test_long_poll_returns_nothing_after_its_token_is_revoked(cluster, client, g
         client.rotate_token("read", overlap_seconds=0)
         publish_forecast(client, grid, 0)
         assert connection.getresponse().status == 401
-
-
-@pytest.mark.parametrize("time_suffix", ["T12:10:00+02:00", "T10:10:00Z-r0"])
-def test_delayed_forecast_yields_to_a_withdrawal_that_spells_its_time_differently(cluster, client, grid, time_suffix):
-    path = f"grids/{grid}/forecasts/2025-06-21{time_suffix}"
-    with delay_plain_write(cluster, "PUT", path, encode_forecast()) as other_client, pytest.raises(NotFoundError):
-        other_client.withdraw_case(grid, "2025-06-21T10:10:00Z")
-    assert client.list_cases(grid) == []
-
-
-@pytest.mark.parametrize(
-    ("method", "path", "case_id"),
-    [
-        ("POST", "studies?request_id=x", "study-x"),
-        ("POST", "forecasts/latest/replays?request_id=x", "study-x"),
-        ("PUT", "batches/a/studies/1", "study-a.0001"),
-    ],
-)
-class TestDelayedStudy:
-    @pytest.fixture(autouse=True)
-    def prepare_grid(self, client, http, grid):
-        publish_forecast(client, grid, 0)
-        http.put(f"/v1/grids/{grid}/batches/a", json={"study_count": 2}).raise_for_status()
-
-    def test_submission_yields_to_a_later_withdrawal(self, cluster, client, grid, method, path, case_id):
-        with (
-            delay_plain_write(cluster, method, f"grids/{grid}/{path}", encode_forecast()) as other_client,
-            pytest.raises(NotFoundError),
-        ):
-            other_client.withdraw_case(grid, case_id)
-        with pytest.raises(NotFoundError):
-            client.get_case(grid, case_id)
-
-    def test_withdrawal_yields_to_a_later_submission(self, cluster, client, http, grid, method, path, case_id):
-        with delay_plain_write(cluster, "DELETE", f"grids/{grid}/forecasts/{case_id}"):
-            url = f"{cluster.urls[1]}/v1/grids/{grid}/{path}"
-            http.request(method, url, content=encode_forecast()).raise_for_status()
-        assert client.get_case(grid, case_id).status != "withdrawn"
-
-
-def test_batch_study_does_not_conflict_with_the_upload_of_another_grid(cluster, client, http, grid, tmp_path):
-    study_path = f"/v1/grids/{grid}/batches/a/studies/0"
-    names = (f"other-{index}" for index in itertools.count())
-    name = next(
-        name
-        for name in names
-        if zlib.crc32(f"/v1/grids/{name}".encode()) % 1024 == zlib.crc32(study_path.encode()) % 1024
-    )
-    pack_grid_bundle(write_grid(tmp_path / "other", name), tmp_path / "bundle")
-    bundle = (tmp_path / "bundle").read_bytes()
-    with send_head(cluster, "PUT", f"grids/{name}", len(bundle)) as connection:
-        wait_until(lambda: any((cluster.directory.get_node_directory("gateway-0") / "uploads").iterdir()))
-        time.sleep(0.5)  # Writes within 0.3 s count as concurrent.
-        client.submit_batch(grid, [encode_forecast()], batch_id="a")
-        connection.send(bundle)
-        assert connection.getresponse().status == 200
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a gateway cannot tell a request that a proxy has held from a new one"
-)
-def test_write_that_a_proxy_holds_on_an_open_connection_does_not_undo_a_later_one(cluster, client, grid):
-    body, headers = b'{"result_retention_seconds": 60}', {"Authorization": f"Bearer {cluster.tokens.admin}"}
-    with closing(HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120)) as proxy_connection:
-        proxy_connection.connect()
-        time.sleep(0.5)  # The timeout of its client.
-        client.update_policy(grid, result_retention_seconds=None)
-        proxy_connection.request("PATCH", f"/v1/grids/{grid}/policy", body, headers)
-        proxy_connection.getresponse().read()
-    assert client.get_grid(grid).policy.result_retention_seconds is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway cannot order the events during its pause")
-def test_sole_writer_can_move_to_a_paused_gateway(cluster, grid):
-    with send_head(cluster, "GET", "grids") as connection:
-        connection.getresponse().read()
-        cluster.pause_node("gateway-0")
-        try:
-            with Client(cluster.urls[1:], cluster.tokens.admin, timeout=60) as other_client:
-                other_client.update_policy(grid, interval_seconds=10)
-            headers = {"Authorization": f"Bearer {cluster.tokens.admin}"}
-            connection.request("PATCH", f"/v1/grids/{grid}/policy", b"{}", headers)
-            time.sleep(0.5)  # Writes within 0.3 s count as concurrent.
-        finally:
-            cluster.resume_node("gateway-0")
-        assert connection.getresponse().status == 200

@@ -1,10 +1,20 @@
+import ctypes
+import socket
+import struct
 from concurrent.futures import wait
 
 import pytest
 
 from tdopf.api.probes import start_thread
 from tdopf.client import Client
-from tests.service.test_closed_connections import drop_incoming_packets
+
+SO_ATTACH_FILTER, BPF_RET = 26, 6
+
+
+def drop_incoming_packets(client_socket):
+    drop_instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(drop_instruction))
+    client_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="probes cannot tell a dropped connection from a slow one")

@@ -75,7 +75,7 @@ def test_route_requires_its_token(cluster, http, route):
         assert get_status_code(authorization) == 401
     for level in (Access.READ, Access.SUBMIT, Access.ADMIN):
         status_code = get_status_code(f"bearer {getattr(cluster.tokens, level.name.lower())}")
-        assert status_code in ((403,) if level < route.access else (200, 204, 404, 422))
+        assert status_code in ((403,) if level < route.access else (200, 204, 404, 422, 428))
 
 
 def test_openapi_document_is_valid_and_has_the_fixed_routes(cluster):

@@ -1,6 +1,5 @@
 """A suspended host holds a request, and its monotonic clock does not show for how long."""
 
-import time
 from functools import partial
 
 import psutil
@@ -10,7 +9,7 @@ from tdopf.cluster.config.schema import Role
 from testbed.clocks import enable_clock_faults, suspend_host
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until_async
 from testbed.deployment import start_deployment
-from testbed.service import write_grid
+from testbed.service import open_http, read_if_match, write_grid
 from tests.cluster.catalog.test_catalog import GridDriver
 from tests.cluster.catalog.test_metadata_loss import advance_marks, read_values, roll_back_etcd
 from tests.service.test_delayed_requests import send_head
@@ -26,13 +25,14 @@ def test_deletion_that_a_suspended_host_holds_keeps_the_next_grid_of_that_name(t
         host_name = cluster.config.get_node("gateway-0").host
         assert host_name not in [member.host for member in cluster.config.get_nodes(Role.ETCD)]
         client.add_grid(grid_directory)
+        with open_http(cluster) as http:
+            headers = read_if_match(http, "main")
         with suspend_host(cluster.get_host(host_name)):
-            request = send_head(cluster, "DELETE", "grids/main")
-            time.sleep(0.5)  # The timeout of its client.
+            request = send_head(cluster, "DELETE", "grids/main", headers=headers)
             client.delete_grid("main")
             client.add_grid(grid_directory)
         with request as connection:
-            assert connection.getresponse().status == 503
+            assert connection.getresponse().status in (412, 503)  # 503 until it has reached etcd again.
         assert client.get_grid("main").name == "main"
 
 

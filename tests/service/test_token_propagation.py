@@ -22,7 +22,6 @@ from tdopf.cluster.catalog.tokens import (
     apply_revocations,
     compute_token_digest,
     decode_rotations,
-    read_current_tokens,
     read_revocations,
     rotate_token,
     write_rotation,
@@ -30,6 +29,7 @@ from tdopf.cluster.catalog.tokens import (
 from tdopf.cluster.config.directory import generate_tokens
 from tdopf.cluster.etcd.messages import Delete, EtcdUnavailableError, get_prefix_end
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.supervisor.status_tokens import read_current_tokens
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.service.access import Access, AccessControl
@@ -182,7 +182,6 @@ async def test_overlap_is_timed_only_by_a_confirmed_clock(cluster):
                     await request
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without an etcd member, only tokens.json is read")
 async def test_cluster_status_without_etcd_prints_no_revoked_token(cluster):
     async with run_access_control(cluster, "first") as gateway:
         await gateway.access.rotate_token("admin", generate_tokens().admin, overlap_seconds=0)
@@ -291,23 +290,6 @@ async def test_storage_counters_confirm_no_token_until_every_host_is_upgraded(cl
             with disconnect_etcd(gateway):
                 assert await get_statuses(restarted, cluster.tokens.read) == [503]
             assert await get_statuses(restarted, cluster.tokens.read, rotation.token) == [401, 200]
-
-
-async def test_only_a_loss_of_data_lowers_the_known_etcd_revision(cluster):
-    """A write that arrives with too low a revision conflicts with its client's previous one."""
-    async with run_access_control(cluster, "first", is_paused=True) as gateway:
-        access, transact = gateway.access, gateway.context.etcd.transact
-        written_revision = access.etcd_revision + 1000
-
-        async def complete_write_during_read(*arguments, **options):
-            access.etcd_revision = written_revision
-            return await transact(*arguments, **options)
-
-        with patch.object(gateway.context.etcd, "transact", complete_write_during_read):
-            await access.refresh_rotations()
-        assert access.etcd_revision == written_revision
-        await access.refresh_rotations()
-        assert access.etcd_revision < written_revision
 
 
 @pytest.mark.parametrize("is_rotation", [False, True])

@@ -15,7 +15,6 @@ from tdopf.cluster.supervisor import operations
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import RunningDeployment, start_deployment
 from testbed.service import open_http, run_tdopf
-from tests.support.known_failures import mark_known_failure
 
 
 def rotate_read_token(cluster):
@@ -152,7 +151,6 @@ def test_empty_storage_nodes_that_missed_an_interrupted_resume_confirm_no_token(
             cluster.run(read_current_marks)
 
 
-@mark_known_failure("every disk is as it was before the first start")
 def test_initial_token_stays_revoked_after_a_rebuild_from_the_directories_of_init(tmp_path):
     def copy_and_start_host(cluster, name):
         shutil.copytree(cluster.get_host(name).path, tmp_path / name)

@@ -9,6 +9,7 @@ from itertools import islice
 from tdopf.api.batches import Batch
 from tdopf.api.errors import UnavailableError
 from tdopf.api.gateways import GatewayPool
+from tdopf.api.preconditions import Precondition
 from tdopf.api.types import Case, detect_table_media_type
 from tdopf.model.case_status import CaseStatus
 
@@ -31,6 +32,7 @@ def _choose_concurrency(gateways: GatewayPool, batch_path: str) -> int:
 def upload_studies(
     gateways: GatewayPool,
     batch_path: str,
+    precondition: Precondition,
     tables: Sequence[tuple[str, Callable[[], bytes]]],
     report_progress: Callable[[int, int | None], None] | None,
 ) -> None:
@@ -43,7 +45,9 @@ def upload_studies(
         options = {"query": {"label": label}, "headers": {"Content-Type": detect_table_media_type(body)}, "body": body}
         while not is_stopped:
             try:
-                pools[index % len(pools)].request_json("PUT", f"{batch_path}/studies/{index}", Case, **options)
+                pools[index % len(pools)].request_json(
+                    "PUT", f"{batch_path}/studies/{index}", Case, precondition=precondition, **options
+                )
                 return
             except UnavailableError as error:
                 if error.status_code != 429:

@@ -32,6 +32,10 @@ class ConflictError(ServiceError):
     """The forecast time has other bytes already, or is older than the newest accepted one."""
 
 
+class PreconditionFailedError(ConflictError):
+    """A conflicting write took effect during the call. This one was refused, unless it had been applied before that."""
+
+
 class ExpiredError(ServiceError):
     """The file is past its retention period."""
 
@@ -47,8 +51,10 @@ _ERROR_TYPES: dict[int, type[ServiceError]] = {
     404: NotFoundError,
     409: ConflictError,
     410: ExpiredError,
+    412: PreconditionFailedError,
     413: InvalidRequestError,
     422: InvalidRequestError,
+    428: InvalidRequestError,
     429: UnavailableError,
     502: UnavailableError,
     503: UnavailableError,

@@ -16,15 +16,24 @@ from urllib.request import getproxies, proxy_bypass
 import httpx
 import msgspec
 
-from tdopf.api.errors import InvalidRequestError, ServiceError, UnavailableError, create_error
+from tdopf.api.errors import (
+    ConflictError,
+    InvalidRequestError,
+    PreconditionFailedError,
+    ServiceError,
+    UnavailableError,
+    create_error,
+)
 from tdopf.api.failover import Failover
 from tdopf.api.freshness import CaseFile, parse_freshness_headers
+from tdopf.api.preconditions import Precondition, Repetition
 from tdopf.api.probes import GatewayProbes
 from tdopf.api.types import REQUEST_ID_HEADER, ErrorReply
 
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
+_MAX_REPETITION_COUNT = 100  # Of a write that keeps getting 412, as a deletion does during a batch's upload.
 
 
 def quote_segment(name: str) -> str:
@@ -70,6 +79,7 @@ class GatewayPool:
         )
         self._probes = GatewayProbes(self._session)
         self._uncancelled_ids: deque[str] = deque()
+        self._etags: dict[str, str] = {}  # By ``Precondition.etag_path``.
         self._headers: Mapping[str, str] = {}
 
     def close(self) -> None:
@@ -109,16 +119,62 @@ class GatewayPool:
         path: str,
         read_response: Callable[[httpx.Response], T],
         *,
+        precondition: Precondition | None = None,
+        **options: Any,
+    ) -> T:
+        """Send a request with the ``options`` of ``_send_attempts``, and with ``If-Match`` for a ``precondition``."""
+        if precondition is None:
+            return self._send_attempts(method, path, read_response, **options)
+        headers, etag = options.pop("headers", {}), self._etags.get(precondition.etag_path)
+        if not (is_reused := bool(etag and precondition.reuses_etag)):
+            etag = self._read_etag(precondition, options.get("next_token"))
+        repetition_count = 0
+        while True:
+            condition = {"If-Match": etag} if etag else {}
+            try:
+                return self._send_attempts(method, path, read_response, headers=headers | condition, **options)
+            except PreconditionFailedError:
+                if precondition.repetition is Repetition.NEVER or repetition_count == _MAX_REPETITION_COUNT:
+                    raise
+                refused_etag, etag = etag, self._read_etag(precondition, options.get("next_token"))
+                if not (is_reused or precondition.permits_repetition(refused_etag or "", etag or "")):
+                    raise
+                is_reused, repetition_count = False, repetition_count + 1
+
+    def _read_etag(self, precondition: Precondition, next_token: str | None) -> str | None:
+        """Return None if the gateway's release has no entity tags."""
+        try:
+            etag = self._send_attempts("GET", precondition.etag_path, _read_etag_header, next_token=next_token)
+        except ServiceError as error:
+            if error.status_code not in (404, 405):
+                raise
+            if precondition.requires_etag:
+                raise ConflictError(
+                    f"GET {precondition.etag_path} got HTTP {error.status_code}, so the gateway runs an earlier "
+                    "release; this write is refused until every host is upgraded",
+                    409,
+                ) from error
+            return None
+        self._etags[precondition.etag_path] = etag
+        return etag
+
+    def _send_attempts(
+        self,
+        method: str,
+        path: str,
+        read_response: Callable[[httpx.Response], T],
+        *,
         query: Mapping[str, str | float | None] | None = None,
         headers: Mapping[str, str] | None = None,
         body: bytes | BinaryIO = b"",
         wait_seconds: float = 0.0,
-        cancellation_headers: Mapping[str, str] | None = None,
+        next_token: str | None = None,
     ) -> T:
         """Return ``read_response`` of the first successful response. A response that breaks off is requested again.
 
         ``wait_seconds`` is how long the gateways may hold the request, over all attempts; it is added to the timeout.
-        A write's unanswered attempts are cancelled, by a request with ``cancellation_headers``, before it returns.
+        A write's unanswered attempts are cancelled before it returns. ``next_token`` is used after a 401, because an
+        attempt whose response was lost may have revoked this pool's own token.
         """
         request_id = None if method == "GET" or path.startswith(format_path("requests")) else uuid.uuid4().hex
         headers = {**self._headers, **(headers or {})}
@@ -128,7 +184,7 @@ class GatewayPool:
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_end_time = time.monotonic() + wait_seconds
 
-        def send_attempt(url: str) -> T:
+        def send_attempt(url: str, headers: Mapping[str, str] = headers) -> T:
             remaining_seconds = max(round(wait_end_time - time.monotonic(), 2), 0.0)
             if not isinstance(body, bytes):
                 body.seek(0)
@@ -143,6 +199,8 @@ class GatewayPool:
                 ),
             )
             with closing(self._session.send(request, stream=True)) as response:
+                if response.status_code == 401 and next_token and "Authorization" not in headers:
+                    return send_attempt(url, {**headers, "Authorization": f"Bearer {next_token}"})
                 is_unchanged = response.status_code == 304 and "If-None-Match" in request.headers
                 if not (response.is_success or is_unchanged):
                     raise create_error(_read_error(response))
@@ -158,16 +216,16 @@ class GatewayPool:
             raise
         self._preferred_index = self._urls.index(url)
         if request_id:
-            self._cancel_requests(request_id if failover.has_unanswered_attempt else None, cancellation_headers)
+            self._cancel_requests(request_id if failover.has_unanswered_attempt else None, next_token)
         return attempt.result()
 
-    def _cancel_requests(self, request_id: str | None, headers: Mapping[str, str] | None) -> None:
+    def _cancel_requests(self, request_id: str | None, next_token: str | None) -> None:
         """Cancel ``request_id``, then the earlier writes that could not be cancelled because of an outage."""
         with suppress(IndexError):  # The queue is empty.
             while request_id := request_id or self._uncancelled_ids.pop():
                 try:
                     self.send_request(
-                        "DELETE", format_path("requests", request_id), httpx.Response.read, headers=headers
+                        "DELETE", format_path("requests", request_id), httpx.Response.read, next_token=next_token
                     )
                 except UnavailableError:
                     self._uncancelled_ids.append(request_id)
@@ -212,6 +270,13 @@ def _read_case_file(response: httpx.Response) -> CaseFile:
     file = CaseFile(response.read())
     file.freshness = parse_freshness_headers(response.headers)
     return file
+
+
+def _read_etag_header(response: httpx.Response) -> str:
+    if _read_status_code(response) != 204 or "ETag" not in response.headers:
+        message = f"GET {response.url.path} got HTTP {response.status_code}; a tdopf gateway answers 204 with an ETag"
+        raise ServiceError(message, response.status_code)
+    return response.headers["ETag"]
 
 
 def _read_status_code(response: httpx.Response) -> int:

@@ -207,6 +207,10 @@ def _print_status(status: "ClusterStatus", as_json: bool) -> None:
             "\netcd resumes by itself when the missing members are back. To resume without them, if no reachable "
             f"host was restored from an old copy:\n  {status.resume_command}"
         )
-    click.echo(f"\nexport TDOPF_URL={','.join(status.urls)}\nexport TDOPF_TOKEN={status.token}")
+    if not status.token:
+        click.echo("\nNo token is shown, because no majority confirms which ones are current.")
+    click.echo(f"\nexport TDOPF_URL={','.join(status.urls)}")
+    if status.token:
+        click.echo(f"export TDOPF_TOKEN={status.token}")
     if any(url.startswith("https") for url in status.urls):
         click.echo(f"export TDOPF_CA_FILE={shlex.quote(status.ca_file)}")

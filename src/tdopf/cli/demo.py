@@ -47,6 +47,7 @@ def run_demo(
     Everything is written to a temporary directory, which is deleted at the end.
     """
     from tdopf.client import Client
+    from tdopf.cluster.config.directory import ClusterDirectory
     from tdopf.cluster.supervisor.local_cluster import start_local_cluster, stop_cluster
     from tdopf.synthetic.generate import generate_grid
 
@@ -67,15 +68,16 @@ def run_demo(
         with report_cluster_errors(), _run_step("Start a cluster (the first run also compiles the solver)"):
             cleanup.callback(stop_cluster, directory / "cluster")
             cluster = start_local_cluster(directory / "cluster", worker_count=worker_count, stop_with_caller=True)
-        client = cleanup.enter_context(Client(cluster.urls, cluster.token))
+        tokens = ClusterDirectory(directory / "cluster").read_tokens()
+        client = cleanup.enter_context(Client(cluster.urls, tokens.admin))
         with _run_step(f"Import {grid.node_count:,} feeder nodes and {grid.der_count:,} DERs") as report_progress:
             client.add_grid(directory / "grid", report_progress=report_progress)
 
         cases = _solve_forecasts(client, cluster, grid)
         _report_outcome(client, cases, as_json)
         if keep_running:
-            click.echo(f"\nWeb page: {cluster.urls[0]}/#token={cluster.tokens.read}", err=True)
-            click.echo(f"export TDOPF_URL={','.join(cluster.urls)} TDOPF_TOKEN={cluster.token}", err=True)
+            click.echo(f"\nWeb page: {cluster.urls[0]}/#token={tokens.read}", err=True)
+            click.echo(f"export TDOPF_URL={','.join(cluster.urls)} TDOPF_TOKEN={tokens.admin}", err=True)
             click.echo("Press Ctrl-C to stop the cluster.", err=True)
             while True:
                 signal.pause()

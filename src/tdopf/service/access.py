@@ -29,6 +29,7 @@ from tdopf.cluster.catalog.tokens import (
     resolve_rotations,
     retire_digests,
     rotate_token,
+    save_missing_tokens,
     write_rotation,
 )
 from tdopf.cluster.etcd.admission import TrafficClass
@@ -92,8 +93,8 @@ class AccessControl:
         self._confirmations: ReadBatcher[None, bool] = ReadBatcher(self._confirm_rotations, _MAX_BATCH_DELAY_SECONDS)
         self._refreshes: ReadBatcher[None, None] = ReadBatcher(self._read_rotations)
         self._time_confirmations = ReadBatcher(_confirm_time)
-        # As of the newest read of etcd: its revision, and each scope's record with the revision of that.
-        self.etcd_revision = 0
+        self._has_read_etcd = False
+        # As of the newest read of etcd: each scope's record, and its revision.
         self._etcd_rotations: Rotations = {}
         self._mod_revisions: dict[str, int] = {}
         self._keys_without_checksum: set[str] = set()
@@ -206,22 +207,19 @@ class AccessControl:
 
     async def _read_rotations(self, _: list[None]) -> list[None]:
         started_at, gets = time.monotonic(), [Get(keys.TOKENS + scope) for scope in self._rotations]
-        known_revision = self.etcd_revision
         if self._has_replacement_record():
             raise EtcdUnavailableError(TOKEN_REPLACEMENT_PROBLEM)
         result = await self._etcd.transact([], gets, traffic_class=TrafficClass.READ_BATCH)
         items = [
             item for items in await confirm_reads(self._etcd, gets, result.reads, result.revision) for item in items
         ]
-        is_new_etcd = not self.etcd_revision or len(items) < len(self._etcd_rotations)
+        is_new_etcd = not self._has_read_etcd or len(items) < len(self._etcd_rotations)
         if is_new_etcd or time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS:
             await self._check_for_lost_rotations(is_new_etcd)
         self._etcd_rotations = decode_rotations(items)
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
-        # A write may have overtaken this read. Only a loss of etcd's data puts the read before ``known_revision``.
-        if not known_revision <= result.revision <= self.etcd_revision:
-            self.etcd_revision = result.revision
+        self._has_read_etcd = True
         self._adopt_rotations(self._etcd_rotations)
         self._is_replacement_pending = False
         self._confirmed_at, self._refreshed_at = max(self._confirmed_at, started_at), time.monotonic()
@@ -263,7 +261,7 @@ class AccessControl:
 
     async def _store_rotations(self) -> None:
         """Give etcd a first token, an edit of the file or a rotation that it has lost; then mark what etcd has."""
-        for scope in self._rotations if self.etcd_revision else ():
+        for scope in self._rotations if self._has_read_etcd else ():
             rotation, in_etcd = self._rotations[scope], self._etcd_rotations.get(scope)
             if (
                 not in_etcd
@@ -282,6 +280,7 @@ class AccessControl:
         """An outdated copy, as after a failure here, only delays a start without a quorum."""
         async with self._copy_lock:
             if (rotations := self._stored) != self._copy:
+                await asyncio.to_thread(save_missing_tokens, self._context.directory, rotations)
                 with suppress(OSError):
                     await asyncio.to_thread(write_durably, self._copy_path, encode_rotation_file(rotations))
                     self._copy = rotations

@@ -24,7 +24,7 @@ class AdmissionControl:
         self.scheduler = RequestScheduler()
         self._read_rates = {level: RateLimiter("reads_per_second", settings.reads_per_second) for level in Access}
         self._write_rates = {level: RateLimiter("writes_per_second", settings.writes_per_second) for level in Access}
-        self._reserved_rates: dict[str, RateLimiter] = defaultdict(
+        self._reserved_rates: dict[tuple[str, bool], RateLimiter] = defaultdict(
             partial(RateLimiter, "reserved forecasts per second", _RESERVED_FORECASTS_PER_SECOND)
         )
 
@@ -33,7 +33,7 @@ class AdmissionControl:
         now, queue_name = time.monotonic(), (level, is_read)
         if get_work_class() is WorkClass.PRIORITY:
             with suppress(HttpError):
-                self._reserved_rates[grid].admit_request(now)
+                self._reserved_rates[grid, is_read].admit_request(now)
                 return
         if self.scheduler.get_queue_length(queue_name) >= MAX_QUEUED_REQUESTS:
             raise HttpError(429, f"{MAX_QUEUED_REQUESTS} requests of the token are already waiting in this gateway")

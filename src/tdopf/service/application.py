@@ -15,6 +15,7 @@ from tdopf.api.types import EXPECTED_CASE_HEADER, JSON_MEDIA_TYPE
 from tdopf.cluster.catalog.errors import CatalogError, NotFoundError
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.cluster.etcd.client import fence_writes
+from tdopf.cluster.etcd.messages import Compare
 from tdopf.service.access import REAUTHORIZE, Access, reauthorize_request
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import HttpError, describe_error
@@ -33,10 +34,11 @@ from tdopf.service.handlers import (
 )
 from tdopf.service.latest import get_request_freshness, resolve_latest
 from tdopf.service.openapi import build_openapi_document
+from tdopf.service.preconditions import get_if_match, list_conflict_keys
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
 from tdopf.service.state import EXPECTED_CASE, Gateway
-from tdopf.service.write_fence import Arrival, ConflictKeys, WriteFence, list_conflict_keys, record_write
+from tdopf.service.write_fence import WriteFence, record_write
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +61,6 @@ ROUTES = (
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
 _GRID_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")  # As in grid.toml.
 _COMMON_HEADERS = {
-    "Cache-Control": "no-cache",
     "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
     "Referrer-Policy": "no-referrer",
     "Server": "tdopf",
@@ -101,7 +102,7 @@ class _Dispatcher:
         self._gateway = gateway
 
     async def serve_request(self, route: Route, request: web.Request) -> web.StreamResponse:
-        started_at, arrival = time.monotonic(), self._gateway.arrival_clock.estimate_arrival()
+        started_at = time.monotonic()
         is_read = route.method == "GET"
         level = Access.PUBLIC
         try:
@@ -112,13 +113,11 @@ class _Dispatcher:
             REQUEST_ACCESS.set(level)
             EXPECTED_CASE.set(request.headers.get(EXPECTED_CASE_HEADER, ""))
             grid = request.match_info.get("grid", "")
-            if grid and route.handler is not grids.add_grid and not _GRID_NAME.fullmatch(grid):
+            if grid and route.handler not in (grids.add_grid, grids.get_grid_etag) and not _GRID_NAME.fullmatch(grid):
                 raise NotFoundError(f"no grid is named {grid!r}")
             with enter_work_class(self._classify_request(route, grid)):
                 await self._gateway.admission.admit_request(level, grid, is_read=is_read)
-                response = await (
-                    self._serve_read(route, request) if is_read else self._serve_write(route, request, arrival)
-                )
+                response = await (self._serve_read(route, request) if is_read else self._serve_write(route, request))
         except Exception as error:
             response = _create_error_response(error)
         if response.status in (401, 403, 429):  # Sending a refusal takes time too, and its client may repeat at once.
@@ -131,7 +130,7 @@ class _Dispatcher:
         return response
 
     def _classify_request(self, route: Route, grid: str) -> WorkClass:
-        is_forecast = route.handler is cases.submit_forecast
+        is_forecast = route.handler in (cases.submit_forecast, grids.get_grid_etag)  # A forecast waits for its tag.
         return self._gateway.priority.classify_forecast(grid) if is_forecast else WorkClass.ORDINARY
 
     async def _serve_read(self, route: Route, request: web.Request) -> web.StreamResponse:
@@ -145,27 +144,32 @@ class _Dispatcher:
             await reauthorize_request(needs_new_evidence=True)
         return response
 
-    async def _serve_write(self, route: Route, request: web.Request, arrival: Arrival) -> web.StreamResponse:
+    async def _serve_write(self, route: Route, request: web.Request) -> web.StreamResponse:
         gateway, request_id = self._gateway, requests.parse_request_id(request)
-        arguments = await route.parse_arguments(request)
-        is_cancellation = route.handler is requests.cancel_request  # It is right however late it is.
-        overwrites = not is_cancellation and (route.access is Access.ADMIN or route.method == "DELETE")
-        fence = WriteFence(
-            gateway.context,
-            gateway.access,
-            gateway.arrival_clock,
-            request,
-            request_id,
-            arrival,
-            ConflictKeys() if is_cancellation else list_conflict_keys(request, arguments, overwrites=overwrites),
-            overwrites,
-        )
-        if not is_cancellation:
-            await fence.confirm_arrival()
+        arguments, is_admin = await route.parse_arguments(request), route.access is Access.ADMIN
+        conflict_keys = list_conflict_keys(request, arguments, is_admin=is_admin)
+        fence = WriteFence(gateway.access, request_id, conflict_keys, get_if_match(request))
+        if conflict_keys:  # A cancellation is right however late it is.
+            await fence.check_request(gateway.context.etcd)
+            if request.transport is None:
+                raise HttpError(503, "the client closed its connection before this write began")
+
+        async def record_overwrite() -> None:
+            """An upload records itself before its last event. Only an administrator adds keys for an unknown name."""
+            is_overwrite = (is_admin or route.method == "DELETE") and not route.request_media_types
+            if conflict_keys and is_overwrite and not fence.has_written:
+                grid_key = None if is_admin else conflict_keys.record
+                conditions = [Compare.create_revision(grid_key, 0, "GREATER")] if grid_key else []
+                await record_write(gateway.context.etcd, conditions)
+
         with fence_writes(fence.run_transaction):
-            if overwrites and not route.request_media_types:  # An upload records itself once it is known to be valid.
-                await record_write(gateway.context.etcd)
-            return await self._call_handler(route, request, arguments)
+            try:
+                response = await self._call_handler(route, request, arguments)
+            except NotFoundError:
+                await record_overwrite()
+                raise
+            await record_overwrite()
+            return response
 
     async def _call_handler(self, route: Route, request: web.Request, arguments: dict[str, Any]) -> web.StreamResponse:
         if route.names_latest(arguments):
@@ -209,6 +213,7 @@ async def _convert_errors(
 
 async def _add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(_COMMON_HEADERS)
+    response.headers.setdefault("Cache-Control", "no-cache")
     if freshness := get_request_freshness(request):
         response.headers.update(freshness.format_headers() | {"Cache-Control": "no-store"})
 

@@ -55,7 +55,6 @@ async def run_gateway(context: NodeContext) -> None:
             create_handler, context.listen_host, context.node.port, ssl=tls_context, backlog=1024
         )
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(gateway.arrival_clock.monitor_stalls())
             tasks.create_task(gateway.catalog.follow_grids())
             tasks.create_task(gateway.catalog.follow_studies())
             tasks.create_task(gateway.parsers.monitor_launcher())

@@ -2,9 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
 from typing import Annotated
 
 import msgspec
@@ -21,9 +20,6 @@ _MIN_BODY_BYTES_PER_SECOND = 16 << 10  # On average, after the first _BODY_IDLE_
 
 _PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 _Rate = Annotated[float, msgspec.Meta(gt=0)]
-
-# Awaited once the body of the current task's request has been read.
-BODY_END_CALLBACK: ContextVar[Callable[[], Awaitable[None]]] = ContextVar("body_end_callback")
 
 
 class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -112,8 +108,6 @@ async def _receive_chunks(request: web.Request) -> AsyncIterator[bytes]:
             raise HttpError(400, f"the connection was lost during the body: {error}") from error
         await reauthorize_request()
         if not chunk:
-            if callback := BODY_END_CALLBACK.get(None):
-                await callback()
             return
         size += len(chunk)
         yield chunk

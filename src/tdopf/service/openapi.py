@@ -26,10 +26,18 @@ _STATUS_DESCRIPTIONS = {
     404: "The grid, case, feeder or result does not exist.",
     409: "The request contradicts one that was accepted earlier.",
     410: "The file is past its retention period.",
+    412: "A conflicting write has followed the entity tag in If-Match.",
     413: "The body exceeds the size limit.",
     422: "A parameter or the body is invalid.",
+    428: "The header If-Match is required.",
     429: "A rate or concurrency limit is reached.",
     503: "This gateway cannot reach a majority of etcd members or storage nodes. Try another gateway.",
+}
+_IF_MATCH_PARAMETER = {
+    "name": "If-Match",
+    "in": "header",
+    "description": "The ETag of the grid or token. The write is refused if a conflicting one has followed it.",
+    "schema": {"type": "string"},
 }
 _FRESHNESS_HEADERS = {
     name: {"description": f"Only if the request named `latest`: {description}", "schema": {"type": "string"}}
@@ -77,6 +85,8 @@ def _describe_operation(route: Route, schemas: Document) -> Document:
             for status, content in contents.items()
         },
     }
+    if route.is_conditional:
+        operation["parameters"].append(_IF_MATCH_PARAMETER)
     if route.case_parameter_names or route.path.endswith("/latest"):
         for status in contents.keys() & {route.status, 304}:
             operation["responses"][str(status)]["headers"] = _FRESHNESS_HEADERS
@@ -91,6 +101,8 @@ def _list_statuses(route: Route) -> list[int]:
         statuses |= {401, 429, 503}
     if route.access > Access.READ:
         statuses.add(403)
+    if route.is_conditional:
+        statuses.add(412)
     if route.parameters:
         statuses |= {404, 422}
     return sorted(statuses)

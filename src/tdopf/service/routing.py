@@ -65,6 +65,11 @@ class Route:
         value_types = (CaseName, CaseName | None, PageStart | None)
         return tuple(each.name for each in self.parameters if each.value_type in value_types)
 
+    @property
+    def is_conditional(self) -> bool:
+        """Whether it is a write that accepts ``If-Match``."""
+        return self.method != "GET" and any(each.name in ("grid", "scope") for each in self.parameters)
+
     def names_latest(self, arguments: dict[str, Any]) -> bool:
         return any(arguments.get(name) == LATEST for name in self.case_parameter_names)
 

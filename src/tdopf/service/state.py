@@ -34,7 +34,6 @@ from tdopf.service.metrics import RequestMetrics
 from tdopf.service.result_reader import ResultReader
 from tdopf.service.table_writer import BackgroundTableWriter
 from tdopf.service.views import describe_case
-from tdopf.service.write_fence import ArrivalClock
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -63,7 +62,6 @@ class Gateway:
         self.health = HealthProbe(context, self.catalog)
         self.upload_directory = context.data_directory / "uploads"
         self.access = AccessControl(context)
-        self.arrival_clock = ArrivalClock(self.access)
         self.admission = AdmissionControl(self.settings)
         self.buffered_bytes = partition_resource(partial(Quota, "max_buffered_bytes", self.settings.max_buffered_bytes))
         self._validations = partition_resource(partial(Quota, "tables in validation", _MAX_VALIDATIONS))

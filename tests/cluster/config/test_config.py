@@ -98,7 +98,6 @@ def test_secrets_are_private_and_the_authority_key_stays_with_the_administrator(
     assert [path for path in directory.path.rglob("*") if path.stat().st_mode & 0o077] == []
     assert list(directory.path.rglob("ca.key")) == [directory.authority_key_path]
     assert len({path.read_bytes() for path in directory.path.rglob("host.key")}) == 5
-    assert len(set(msgspec.structs.astuple(directory.read_tokens()))) == 3
 
 
 def test_certificates_are_valid_on_a_host_whose_clock_was_reset(directory):

@@ -74,6 +74,12 @@ def test_revoked_token_reads_nothing(history, status_code, expected):
     assert history.find_violated_rules() == expected
 
 
+@pytest.mark.parametrize(("status_code", "expected"), [(412, set()), (503, set()), (200, {"delayed_writes"})])
+def test_write_with_an_outdated_etag_is_refused(history, status_code, expected):
+    history.add_event(Operation.RESEND, status_code, etag='"old"')
+    assert history.find_violated_rules() == expected
+
+
 def test_rotated_token_is_revoked_by_the_next_rotation(history):
     history.rotate_token("second")
     history.rotate_token("third")

@@ -520,7 +520,7 @@ class GridStore:
         """
         prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS)
         writes: list[Operation] = [Delete(prefix + name) for prefix in prefixes]
-        for prefix in (keys.STUDY_CLAIMS, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS):
+        for prefix in (keys.STUDY_CLAIMS, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS, keys.CASE_WRITES):
             writes.append(Delete(f"{prefix}{name}/", get_prefix_end(f"{prefix}{name}/")))
         writes += [*list_range_deletions(name), Put(keys.TOMBSTONES + name, json.encode(next_incarnation))]
         await self._etcd.transact(_require_unchanged_name(name, grid, tombstone), writes)

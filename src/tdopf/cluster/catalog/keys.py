@@ -21,6 +21,9 @@ ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
 TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation
 CANCELLED_REQUESTS = ROOT + "cancelled-requests/"  # {request ID}: exists, under a lease, once it is cancelled
+# The ID of the request that wrote last; see service/preconditions.py.
+WRITES = ROOT + "writes/"  # grids/{grid}, routes/{route}/{grid} or tokens/{scope}
+CASE_WRITES = ROOT + "case-writes/"  # {grid}/{kind}/{bucket}
 LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
 COLLECTION_REPORT = ROOT + "collection-report"  # CollectionReport
 COLLECTOR = ROOT + "collector"  # The name of the coordinator that is collecting garbage, under a lease

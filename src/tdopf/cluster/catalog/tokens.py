@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import logging
 import math
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
@@ -13,21 +12,18 @@ from msgspec.structs import asdict, replace
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_prefix
 from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
-from tdopf.cluster.catalog.errors import DamagedRecordError
 from tdopf.cluster.catalog.evidence import advance_counter, format_token_counter, read_min_token_generations
-from tdopf.cluster.config.directory import Tokens, generate_tokens, is_generated_token
-from tdopf.cluster.config.schema import Role, compute_majority
+from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens, is_generated_token
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError, Get, KeyValue, get_prefix_end
+from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Get, KeyValue, get_prefix_end
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
+from tdopf.filesystem.durability import write_durably
 
-logger = logging.getLogger(__name__)
-
-_READ_TIMEOUT_SECONDS = 1.0
 _REPLICA_TIMEOUT_SECONDS = 3.0
 
 
@@ -88,13 +84,18 @@ def decode_rotation_file(data: bytes) -> Rotations:
 
 
 def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation]) -> Rotations:
-    """Return the state of every scope. A file token that its record has never known is an edit, and replaces it."""
+    """Return the state of every scope. A file token that its record has never known is an edit, and replaces it.
+
+    ``cluster init`` writes empty tokens, so that its directories cannot bring one back. Without a record, such a scope
+    gets a random token. Nobody knows it until it is in etcd, where the first write wins.
+    """
     resolved = {}
     for scope, token in asdict(file_tokens).items():
         digest, rotation = compute_token_digest(token), rotations.get(scope)
         if rotation is None:
-            rotation = TokenRotation(0, digest, token)
-        elif digest not in rotation.known_digests and not _is_damaged_token(token, rotation):
+            first_token = token or getattr(generate_tokens(), scope)
+            rotation = TokenRotation(0, compute_token_digest(first_token), first_token)
+        elif token and digest not in rotation.known_digests and not _is_damaged_token(token, rotation):
             generation = _compute_next_generation(rotation, CLUSTER_CLOCK.get_time())
             rotation = TokenRotation(generation, digest, token, retired_digests=rotation.known_digests)
         resolved[scope] = rotation
@@ -157,18 +158,12 @@ async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
     return replicas
 
 
-async def read_current_tokens(context: ClusterContext) -> Tokens:
-    """Return the tokens in effect or, if no majority of etcd's members is reachable, the newest known ones."""
-    try:
-        items = await read_checked_prefix(context.etcd, keys.TOKENS, timeout=_READ_TIMEOUT_SECONDS)
-        rotations = decode_rotations(items)
-    except (EtcdError, DamagedRecordError):
-        replicas = await read_replica_rotations(context)
-        if len(replicas) < compute_majority(len(context.config.get_nodes(Role.ETCD))):
-            logger.warning("no majority of the etcd members confirms the tokens, which may have been rotated since")
-        records = [record for replica in replicas for record in replica.items()]
-        rotations = dict(sorted(records, key=lambda record: record[1].generation))
-    return Tokens(**{scope: state.token for scope, state in resolve_rotations(context.tokens, rotations).items()})
+def save_missing_tokens(directory: ClusterDirectory, rotations: Mapping[str, TokenRotation]) -> None:
+    """Fill in the empty tokens of ``tokens.json``, which a rebuild with ``--keep-tokens`` starts from."""
+    with suppress(OSError, DecodeError):
+        tokens = directory.read_tokens()
+        if missing := {scope: each.token for scope, each in rotations.items() if not getattr(tokens, scope)}:
+            write_durably(directory.tokens_path, json.encode(replace(tokens, **missing)))
 
 
 async def read_revocations(etcd: EtcdClient) -> dict[str, float]:

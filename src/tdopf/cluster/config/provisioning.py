@@ -13,15 +13,17 @@ from tdopf.model.errors import InputError
 
 def initialize_single_host(directory: ClusterDirectory, config: ClusterConfig) -> None:
     """Make ``directory`` both the authority and the only host of a new cluster."""
-    _create_secrets(directory, config)
+    _create_secrets(directory, config, generate_tokens())
     _write_host_files(directory, directory, config, config.hosts[0].name, directory.read_tokens(), is_new_cluster=True)
 
 
 def initialize_deployment(authority: ClusterDirectory, config: ClusterConfig) -> list[Path]:
-    """Write the administrator's directory, and return the directory to copy to each host."""
-    _create_secrets(authority, config)
+    """Write the administrator's directory, and return the directory to copy to each host.
+
+    They hold no token. Copies that are started again later would otherwise bring it back after its revocation.
+    """
+    _create_secrets(authority, config, tokens := Tokens("", "", ""))
     issue_certificate(authority, authority, "administrator", [])
-    tokens = authority.read_tokens()
     paths = [provision_host(authority, config, host.name, tokens, is_new_cluster=True) for host in config.hosts]
     authority.write_config(config)
     return paths
@@ -40,14 +42,14 @@ def provision_host(
     return target.path
 
 
-def _create_secrets(directory: ClusterDirectory, config: ClusterConfig) -> None:
+def _create_secrets(directory: ClusterDirectory, config: ClusterConfig, tokens: Tokens) -> None:
     if directory.config_path.exists() or directory.nodes_directory.exists():
         raise InputError(f"{directory.path} already holds a cluster's configuration or data")
     if problems := config.find_problems():
         raise InputError(*problems)
     create_directory(directory.secrets_directory)
     create_authority(directory, config.cluster_id)
-    write_durably(directory.tokens_path, msgspec.json.encode(generate_tokens()))
+    write_durably(directory.tokens_path, msgspec.json.encode(tokens))
     directory.record_hosts_upgraded()
 
 

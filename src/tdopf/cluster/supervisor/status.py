@@ -8,7 +8,6 @@ from typing import Any, Literal
 
 import msgspec
 
-from tdopf.cluster.catalog.tokens import read_current_tokens
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.schema import NodeConfig, Role
 from tdopf.cluster.etcd.recovery import Survey, survey_members
@@ -20,6 +19,7 @@ from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.supervisor.config_exchange import pull_config
 from tdopf.cluster.supervisor.daemon import SUPERVISOR_NAME, get_supervisor_pid
 from tdopf.cluster.supervisor.messages import GET_PROCESSES, STOPPED_PROBLEM, ClusterError
+from tdopf.cluster.supervisor.status_tokens import read_current_tokens
 from tdopf.cluster.transport.tasks import cancel_tasks
 
 # The first start after installation compiles the solver's kernels.
@@ -51,8 +51,8 @@ class NodeReport(msgspec.Struct, frozen=True):
 class ClusterStatus(msgspec.Struct, frozen=True):
     ready: bool
     urls: list[str]
-    token: str  # The admin token.
-    tokens: Tokens
+    token: str | None  # The admin token.
+    tokens: Tokens | None  # None unless a majority confirms them.
     ca_file: str
     nodes: list[NodeReport]
     resume_command: str | None  # Set if etcd has no quorum, and cannot regain it without the operator or more hosts.
@@ -75,10 +75,11 @@ async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
         _find_resume_command(context),
     )
     nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
+    are_nodes_ready = all(node.state in ("ready", "draining") and node.name in processes for node in nodes)
     return ClusterStatus(
-        ready=all(node.state in ("ready", "draining") and node.name in processes for node in nodes),
+        ready=are_nodes_ready and (tokens is not None or not config.get_nodes(Role.GATEWAY)),
         urls=config.get_gateway_urls(),
-        token=tokens.admin,
+        token=tokens.admin if tokens else None,
         tokens=tokens,
         ca_file=str(context.directory.authority_certificate_path),
         nodes=nodes,

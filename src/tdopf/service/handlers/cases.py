@@ -36,6 +36,7 @@ from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, Page
 from tdopf.service.leader_validation import ingest_priority_table
 from tdopf.service.limits import iterate_body
 from tdopf.service.outdated_models import check_model_is_current
+from tdopf.service.preconditions import require_upgraded_hosts
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway, require_expected_case
@@ -103,6 +104,7 @@ async def withdraw_case(gateway: Gateway, grid: GridName, time: CaseName) -> Cas
     nor makes `latest` stale, and its time can be submitted again. A time without a revision gives 409 if its first case
     has ended and a later revision is not withdrawn.
     """
+    await require_upgraded_hosts(gateway.context, f"the withdrawal of case {time} of grid {grid!r}")
     grid_id, case_id = await _resolve_case(gateway, grid, time)
     if time != LATEST and not time.startswith(STUDY_ID_PREFIX) and parse_revision(time)[1] is None:
         await _check_no_later_revision(gateway, grid_id, case_id)

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from tdopf.api.preconditions import has_retention_period
 from tdopf.api.types import (
     BUNDLE_MEDIA_TYPE,
     JSON_LINES_MEDIA_TYPE,
@@ -23,6 +24,7 @@ from tdopf.service.access import Access
 from tdopf.service.errors import describe_error
 from tdopf.service.grid_upload import import_grid, receive_bundle
 from tdopf.service.handlers.parameters import GridName
+from tdopf.service.preconditions import create_grid_keys, read_etag_headers, require_if_match, require_upgraded_hosts
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
@@ -69,18 +71,32 @@ async def add_grid(gateway: Gateway, request: web.Request, grid: GridName) -> we
                 return create_json_response([event async for event in events][-1])
 
 
-@ROUTES.add("GET", "/v1/grids/{grid}", Access.READ)
-async def get_grid(gateway: Gateway, grid: GridName) -> GridInfo:
-    """Get a grid's current model version and its settings."""
-    return describe_grid(await gateway.catalog.get_grid(grid), await gateway.catalog.studies.count_studies([grid]))
+@ROUTES.add("GET", "/v1/grids/{grid}", Access.READ, response_type=GridInfo)
+async def get_grid(gateway: Gateway, grid: GridName) -> web.Response:
+    """Get a grid's current model version and its settings, with the `ETag` for a write's `If-Match`."""
+    headers = await read_etag_headers(gateway.context.etcd, create_grid_keys(grid))  # It is no newer than the body.
+    record, study_counts = await gateway.catalog.get_grid(grid), await gateway.catalog.studies.count_studies([grid])
+    response = create_json_response(describe_grid(record, study_counts))
+    response.headers.update(headers)
+    return response
 
 
-@ROUTES.add("DELETE", "/v1/grids/{grid}", Access.ADMIN, status=204)
-async def delete_grid(gateway: Gateway, grid: GridName) -> None:
+@ROUTES.add("GET", "/v1/grids/{grid}/etag", Access.SUBMIT, status=204)
+async def get_grid_etag(gateway: Gateway, grid: GridName) -> web.Response:
+    """Get the `ETag` for a write's `If-Match`, also of a grid that does not exist or whose record is damaged."""
+    return web.Response(status=204, headers=await read_etag_headers(gateway.context.etcd, create_grid_keys(grid)))
+
+
+@ROUTES.add("DELETE", "/v1/grids/{grid}", Access.ADMIN, status=204, other_statuses=(409, 428))
+async def delete_grid(gateway: Gateway, request: web.Request, grid: GridName) -> None:
     """Delete a grid with all of its model versions, cases and results.
 
-    The next garbage collection frees their disk space. A grid that is added under the same name starts empty.
+    `If-Match` is required. The next garbage collection frees their disk space. A grid that is added under the same name
+    starts empty.
     """
+    action = f"the deletion of grid {grid!r}"
+    await require_upgraded_hosts(gateway.context, action)
+    require_if_match(request, action, f"grids/{grid}")
     await gateway.catalog.store.delete_grid(grid)
 
 
@@ -106,9 +122,16 @@ async def list_feeders(
     return [FeederInfo(entry.name, entry.node_count) for entry in manifest.feeders]
 
 
-@ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN)
-async def update_policy(gateway: Gateway, grid: GridName, body: PolicyUpdate) -> GridInfo:
-    """Change a grid's priority, interval, retention periods or N-1 screening."""
+@ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN, other_statuses=(409, 428))
+async def update_policy(gateway: Gateway, request: web.Request, grid: GridName, body: PolicyUpdate) -> GridInfo:
+    """Change a grid's priority, interval, retention periods or N-1 screening.
+
+    A body with a retention period requires `If-Match`.
+    """
+    if has_retention_period(body):
+        action = f"a change of the retention periods of grid {grid!r}"
+        await require_upgraded_hosts(gateway.context, action)
+        require_if_match(request, action, f"grids/{grid}")
     record = await gateway.catalog.update_policy(grid, **msgspec.to_builtins(body))
     return describe_grid(record, await gateway.catalog.studies.count_studies([grid]))
 

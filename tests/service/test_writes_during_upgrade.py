@@ -1,0 +1,66 @@
+"""Writes that a host of an earlier release could miss or undo are refused until every host is upgraded."""
+
+import httpx
+import pytest
+
+from tdopf.api.errors import ConflictError, NotFoundError
+from tdopf.client import Client
+from tdopf.cluster.config.schema import Role
+from testbed.cluster import INFRASTRUCTURE_ROLES
+from testbed.deployment import start_deployment
+from testbed.service import encode_forecast, format_interval, write_grid
+
+REFUSED_WRITES = (
+    lambda client: client.rotate_token("read"),
+    lambda client: client.rotate_token("submit", overlap_seconds=0),
+    lambda client: client.withdraw_case("main", format_interval(0)),
+    lambda client: client.update_policy("main", result_retention_seconds=None),
+    lambda client: client.update_policy("main", nodes_retention_seconds=60),
+    lambda client: client.delete_grid("main"),
+)
+
+
+def check_refusals(client):
+    for write in REFUSED_WRITES:
+        with pytest.raises(ConflictError, match="until every host is upgraded"):
+            write(client)
+
+
+def test_gateway_refuses_until_the_last_host_reports_this_release(tmp_path):
+    with (
+        start_deployment(tmp_path, "abcd", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster,
+        Client(cluster.urls[0], cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        gateway_host_name = cluster.config.get_node("gateway-0").host
+        cluster.get_host("c").stop()
+        for name in "abd":
+            cluster.get_host(name).directory.common_format_version_path.write_text("4\n")
+        assert gateway_host_name == "d"
+        cluster.stop_node("gateway-0")
+        cluster.start_node("gateway-0")
+
+        client.submit_forecast("main", encode_forecast(), format_interval(0), deadline=3600)
+        check_refusals(client)
+        assert client.update_policy("main", interval_seconds=60).policy.interval_seconds == 60
+        assert client.get_case("main", format_interval(0)).status == "queued"
+
+        cluster.start_host("c")
+        cluster.wait_for_supervisors()
+        for write in REFUSED_WRITES:
+            write(client)
+        with pytest.raises(NotFoundError):
+            client.get_grid("main")
+
+
+def test_client_sends_none_of_them_to_a_gateway_of_an_earlier_release(monkeypatch):
+    def respond(_, request):
+        methods.add(request.method)
+        status_code = 405 if "tokens" in request.url.path else 404
+        return httpx.Response(status_code, json={"type": "error", "status_code": status_code, "error": "no route"})
+
+    methods = set()
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", respond)
+    with Client("http://127.0.0.1:8000", "secret") as client:
+        check_refusals(client)
+    assert methods == {"GET"}
