@@ -203,3 +203,13 @@ def test_temporary_limits_are_the_emergency_ratings(temporary, breaker_amps, exp
     if breaker_amps:
         model.add_limit("K_T1", breaker_amps)
     assert [compute_ratings(model, name).min() / MVA_PER_AMP for name in "ABC"] == pytest.approx(expected)
+
+
+def test_temporary_limit_that_is_no_rating_leaves_the_permanent_one():
+    model = CgmesModel()
+    model.add_transformer("T", "A", "A1")
+    model.add_limit("T_T1", 100, "ApparentPowerLimit")
+    model.add_limit("T", 900, name="TATL", acceptableDuration=900)
+    direction = ":OperationalLimitDirectionKind.high"
+    model.add_limit("T_T1", 150, "ActivePowerLimit", "TATL", acceptableDuration=900, direction=direction)
+    assert compute_ratings(model, "C", "T").tolist() == [100, 100]

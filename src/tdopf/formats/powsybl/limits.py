@@ -16,6 +16,7 @@ from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.operational_limits import (
     FLOW_LIMIT_CLASSES,
     OperationalLimit,
+    lacks_winding,
     list_limits,
     select_emergency_limits,
 )
@@ -39,7 +40,7 @@ class FlowLimits:
         self._element_ids = {terminal.id: element_id for (element_id, _), terminal in buses.terminals.items()}
         self._ends = {terminal.id: int(side != "1") for (_, side), terminal in buses.terminals.items()}
         self._limits = list(list_limits(archive, FLOW_LIMIT_CLASSES))
-        self._emergency_limits = select_emergency_limits(self._limits)
+        self._emergency_limits = select_emergency_limits(archive, self._limits)
         self._branches = {branch.id: branch for branch in elements.branches}
         self._generators = {generator.id: generator for generator in elements.generators}
         loads = {load.id: load for bus in elements.buses for load in bus.load_limits}
@@ -67,7 +68,7 @@ class FlowLimits:
             equipment = self._archive.get_equipment(limit.terminals[0])
             if limit.sign and not self._is_two_way(limit, one_way_mw):
                 self._refuse_one_way_limit(limit)
-            elif limit.is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
+            elif lacks_winding(self._archive, limit):
                 if all(map(self._archive.is_connected, limit.terminals)):
                     self._add_problem(limit, "a transformer's current limit needs OperationalLimitSet.Terminal")
             elif limit.unit:

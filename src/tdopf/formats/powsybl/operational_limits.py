@@ -88,14 +88,22 @@ def _get_limit_kind(limit_type: CimObject, limit: CimObject, direction: str) -> 
     return f"{direction}voltage" if kind == "patl" and limit.class_name == "VoltageLimit" else kind
 
 
-def select_emergency_limits(limits: Iterable[OperationalLimit]) -> dict[str, list[list[OperationalLimit]]]:
+def lacks_winding(archive: Archive, limit: OperationalLimit) -> bool:
+    """Return whether ``limit`` is a current of a whole transformer, whose windings have different ones."""
+    return limit.is_current and len(limit.terminals) > 1 and limit.terminals[0].id in archive.windings
+
+
+def select_emergency_limits(
+    archive: Archive, limits: Iterable[OperationalLimit]
+) -> dict[str, list[list[OperationalLimit]]]:
     """Return, by terminal id, the temporary limits of each class that are the ratings B, then those that are C.
 
     The lowest of all sets applies for each duration. B is the lowest of those, and C the highest.
     """
     lowest: dict[tuple[str, str], dict[float, OperationalLimit]] = defaultdict(dict)
     for limit in sorted(limits, key=attrgetter("value")):
-        if limit.kind == "tatl" and limit.value > 0 and limit.duration_s >= _SHORTEST_EMERGENCY_S:
+        is_usable = limit.value > 0 and not limit.sign and not lacks_winding(archive, limit)
+        if limit.kind == "tatl" and is_usable and limit.duration_s >= _SHORTEST_EMERGENCY_S:
             for terminal in limit.terminals:
                 lowest[terminal.id, limit.item.class_name].setdefault(limit.duration_s, limit)
     selected: dict[str, list[list[OperationalLimit]]] = {}
