@@ -41,3 +41,18 @@ def test_incomplete_search_gives_no_verdict():
     solve_network = partial(solve_two_stage, feeder_names=(), feeder_bus_numbers=(), pool=SerialPool(()))
     with pytest.raises(ConvergenceError, match="could not exclude all of their parts"):
         solve_with_curve_branching(solve_network, create_network_with_notch((60, 100)), node_limit=1)
+
+
+def test_part_that_does_not_converge_gives_no_verdict():
+    """The first run finds the case infeasible, and the run on the convex hull, which is the only node, fails."""
+    network = create_network_with_notch((60, 100))
+
+    def solve_network(candidate):
+        if candidate is not network:
+            raise ConvergenceError("did not converge")
+        return solve_two_stage(network, (), (), SerialPool(()))
+
+    with pytest.raises(InfeasibleError):
+        solve_network(network)
+    with pytest.raises(ConvergenceError, match="could not exclude all of their parts"):
+        solve_with_curve_branching(solve_network, network)
