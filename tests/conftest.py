@@ -1,9 +1,11 @@
-"""The order in which pytest-xdist starts the test files, and examples that do not depend on it."""
-
-from collections import Counter
+"""Property tests whose outcomes depend neither on the order of the tests nor on the machine's load."""
 
 import pytest
+from hypothesis import HealthCheck, settings
 from hypothesis.internal.conjecture import providers
+
+settings.register_profile("untimed", settings.default, deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.load_profile("untimed")
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -12,9 +14,3 @@ def omit_local_constants():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(providers, "_get_local_constants", lambda: providers._local_constants)
         yield
-
-
-def pytest_collection_modifyitems(items):
-    """Start the fault campaigns first, since each takes minutes, and then the files with the most tests."""
-    test_counts = Counter(item.path for item in items)
-    items.sort(key=lambda item: (not item.path.name.endswith("_campaign.py"), -test_counts[item.path]))
