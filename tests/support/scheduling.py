@@ -18,6 +18,7 @@ CLUSTER_DIRECTORIES = ("tests/api/", "tests/cluster/", "tests/deploy/", "tests/s
 DEFAULT_SECONDS = 30.0  # For a test without a record. Too early a start costs less than too late a one.
 QUICK_SECONDS = 3.0
 LOW_PRIORITY_STRIDE = 4
+LOW_PRIORITY_NICENESS = 10  # At 19, a test on a saturated machine could starve until its timeout.
 
 
 def get_function_id(node_id):
@@ -91,8 +92,11 @@ def pytest_configure(config):
     if not hasattr(config, "workerinput"):
         if config.getoption("record_durations"):
             config.pluginmanager.register(DurationRecorder())
-    elif config.getoption("loadgroup") and has_low_priority(config.workerinput["workerid"]):
-        os.nice(19)
+    elif config.getoption("loadgroup"):
+        # With autogroups, Linux divides the CPU among sessions. All workers together would weigh as one supervisor.
+        os.setsid()
+        if has_low_priority(config.workerinput["workerid"]):
+            os.nice(LOW_PRIORITY_NICENESS)
 
 
 @pytest.hookimpl(trylast=True)
