@@ -39,7 +39,8 @@ def add_study_grid(cluster: RunningCluster, source_directory: Path, directory: P
     if not directory.exists():
         directory.mkdir()
         configuration = tomllib.loads((source_directory / "grid.toml").read_text())
-        (directory / "grid.toml").write_text(tomli_w.dumps(configuration | {"name": directory.name}))
+        configuration |= {"name": directory.name, "data_roots": [str(source_directory.resolve())]}
+        (directory / "grid.toml").write_text(tomli_w.dumps(configuration))
         for path in source_directory.resolve().iterdir():
             if path.name != "grid.toml":
                 (directory / path.name).symlink_to(path)

@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,6 +11,16 @@ from tdopf.model.errors import InputError
 MAX_FILE_BYTES = 1 << 30
 
 _WINDOWS_ABSOLUTE_PATH = re.compile(r"[A-Za-z]:[\\/]|\\\\")
+
+
+def list_script_directories(path: str) -> set[str]:
+    """Return the directories that the script at ``path`` makes readable: its own and, if it is a link, its target's."""
+    directories = {os.path.realpath(Path(path).parent)}
+    return directories | {str(Path(os.path.realpath(path)).parent)} if is_script_file(path) else directories
+
+
+def is_script_file(path: str) -> bool:
+    return os.path.realpath(path).lower().endswith(".dss")
 
 
 class MissingFileError(InputError):
@@ -25,6 +36,22 @@ class FileTree:
     """
 
     root: str = "/"
+    data_roots: tuple[str, ...] = ()  # The directories below which any file may be read, without symbolic links.
+
+    def check_location(self, path: str, script_directories: Collection[str]) -> None:
+        """Refuse ``path`` unless its target is below one of ``data_roots`` or ``script_directories``.
+
+        Otherwise a model from elsewhere could put any file of this machine into a bundle. A bundle's own files pass.
+        """
+        if self.root != "/":
+            return
+        target = os.path.realpath(path)
+        if not any(Path(target).is_relative_to(directory) for directory in (*self.data_roots, *script_directories)):
+            subject = path if target == path else f"{path} leads to {target}, which"
+            raise InputError(
+                f"{subject} is outside the directories of the grid and of the model's scripts; move the file into one "
+                f"of them, or list {str(Path(target).parent)!r} under data_roots in grid.toml"
+            )
 
     def get_tree_path(self, host_path: Path) -> str:
         """Return the absolute path within this tree of ``host_path``, which must be under ``root``."""

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from tdopf.formats.opendss.process_pool import run_in_subprocess
-from tdopf.formats.opendss.script import list_source_paths, locate_model
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import ConvergenceError, InfeasibleError, SolveError
 from tests.support.opendss import import_in_process, write_model
@@ -57,15 +56,6 @@ def test_subprocess_of_the_engine_cannot_read_another_file(tmp_path):
     (tmp_path / "other.txt").write_text("unrelated")
     with pytest.raises((InputError, PermissionError)):
         run_in_subprocess(read_text_file, str(tmp_path / "other.txt"))
-
-
-@mark_open("a model's references may leave its directory", pytest.fail.Exception)
-def test_data_file_outside_the_grid_directory_is_not_packed_without_consent(tmp_path):
-    (tmp_path / "grid").mkdir()
-    (tmp_path / "other.csv").write_text("0,1\n1,1\n")
-    path = write_model(tmp_path / "grid", "New XYCurve.c npts=2 csvfile=../other.csv")
-    with pytest.raises(InputError):
-        list_source_paths(locate_model(path))
 
 
 @mark_open("the import cannot tell which floating neutrals the solver will leave stable", InputError)

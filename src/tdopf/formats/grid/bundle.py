@@ -75,7 +75,7 @@ def pack_grid_bundle(
     definition = read_grid_definition(grid_directory)
     tree = FileTree()
     feeder_by_model = {feeder.model_path: feeder.parameters.name for feeder in definition.feeders}
-    locations = [ModelLocation(tree, path) for path in feeder_by_model]
+    locations = [ModelLocation(definition.feeders[0].tree, path) for path in feeder_by_model]
     problems: list[str] = []
     packed_paths: set[str] = set()
     with (

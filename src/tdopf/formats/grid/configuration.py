@@ -54,6 +54,7 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     held_devices: str | None = None
     generator_ramps: str | None = None
     voltage_levels: str | None = None
+    data_roots: tuple[str, ...] = ()
     powermodels_itd: ItdConfiguration | None = None
     voltage_min_pu: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_VOLTAGE_MIN_PU
     voltage_max_pu: Annotated[float, msgspec.Meta(gt=0)] = DEFAULT_VOLTAGE_MAX_PU

@@ -13,7 +13,7 @@ from msgspec import structs
 from tdopf.formats.bus_branch.bus_numbers import list_bus_number_columns
 from tdopf.formats.bus_branch.costs import apply_generator_costs, list_cost_columns
 from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
-from tdopf.formats.file_tree import FileTree
+from tdopf.formats.file_tree import FileTree, list_script_directories
 from tdopf.formats.grid import tables as grid_tables
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
@@ -80,13 +80,24 @@ def _open_reader(path: Path | str, root: Path | None) -> "_DefinitionReader":
     return _DefinitionReader(tree, configuration_path)
 
 
+def _add_data_roots(tree: FileTree, configuration_path: str, references: tuple[str, ...]) -> FileTree:
+    if tree.root != "/":  # A bundle has only the directories from which files were read.
+        return tree
+    directory = str(Path(configuration_path).parent)
+    try:
+        paths = [tree.resolve_reference(directory, reference) for reference in references]
+    except InputError as error:
+        raise InputError(f"{configuration_path}: data_roots: {error}") from error
+    return replace(tree, data_roots=tuple(str(Path(path).resolve()) for path in (directory, *paths)))
+
+
 class _DefinitionReader:
     """Continues after each problem, so that one error lists them all."""
 
     def __init__(self, tree: FileTree, configuration_path: str) -> None:
-        self._tree = tree
         self._configuration_path = configuration_path
         self._configuration = parse_grid_configuration(tree.read_bytes(configuration_path), configuration_path)
+        self._tree = _add_data_roots(tree, configuration_path, self._configuration.data_roots)
         self._source_paths = {configuration_path}
         self._problems: list[str] = []
         self._warnings: list[str] = []
@@ -136,6 +147,7 @@ class _DefinitionReader:
             lambda _: True,
         )
         settings = self._read_settings(network)
+        self._check_source_locations({path for _, path in models if path})
         raise_problems(self._problems)
         assert network is not None
 
@@ -180,6 +192,12 @@ class _DefinitionReader:
             raise InputError(f"{self._configuration_path}: {error}") from error
         self._source_paths.add(path)
         return path
+
+    def _check_source_locations(self, model_paths: set[str]) -> None:
+        directories = {directory for path in model_paths for directory in list_script_directories(path)}
+        for path in sorted(self._source_paths - {self._configuration_path}):
+            with self._collect_problems(f"{self._configuration_path}: "):
+                self._tree.check_location(path, directories)
 
     def _read_table(self, reference: str, columns: Sequence[Column]) -> Table:
         path = self._add_source(reference)

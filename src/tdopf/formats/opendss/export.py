@@ -254,7 +254,7 @@ def _format_held_loads(
 
 def write_opendss_scripts(model_path: Path | str, setpoint_script: str, output_directory: Path) -> Path:
     """Write a self-contained copy of the model with its setpoints, and return the path of the entry file."""
-    script = read_script(locate_model(model_path), reads_shapes=True)
+    script = read_script(locate_model(model_path, data_roots=("/",)), reads_shapes=True)
     output_directory.mkdir(parents=True, exist_ok=True)
     script.write_data_files(output_directory)
     (output_directory / "model.dss").write_text("\n".join(script.commands) + "\n", encoding="utf-8")

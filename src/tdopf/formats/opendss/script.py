@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tdopf.formats.codec import encode_value
-from tdopf.formats.file_tree import FileTree, MissingFileError
+from tdopf.formats.file_tree import FileTree, MissingFileError, is_script_file, list_script_directories
 from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import get_schema
 from tdopf.formats.opendss.spellings import add_spellings
@@ -141,6 +141,8 @@ class _ScriptReader:
         self._schema = get_schema()
         self._directory = "/"
         self._open_paths: list[str] = []
+        self._script_directories: set[str] = set()
+        self._data_origins: dict[str, str] = {}  # The first reference to each data file, by its path.
         self._line_number = 0  # In the last of _open_paths.
         self._byte_count = self._reference_count = 0
         self._variables: dict[str, Parameter] = {}
@@ -163,6 +165,9 @@ class _ScriptReader:
             raise InputError(f"{path} redirects to itself")
         if len(self._open_paths) >= MAX_REDIRECT_DEPTH:
             raise _LimitExceededError(f"{path}: redirects are nested more than {MAX_REDIRECT_DEPTH} deep")
+        if not self._open_paths or is_script_file(path):  # Any other file can pass for a script, as a comment.
+            self._script_directories |= list_script_directories(path)
+        self._tree.check_location(path, self._script_directories)
         data = self._read_source(path)
         if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise InputError(f"{path} is encoded as UTF-16; save it as UTF-8")
@@ -445,13 +450,23 @@ class _ScriptReader:
 
     def _add_data_file(self, reference: str) -> str:
         name = f"data_{len(self.script.data_files)}.dat"
-        self.script.data_files[name] = self._read_source(self._tree.resolve_reference(self._directory, reference))
+        path = self._tree.resolve_reference(self._directory, reference)
+        self._data_origins.setdefault(path, self._describe_origin())
+        self.script.data_files[name] = self._read_source(path)
         return name
 
+    def check_data_locations(self) -> None:
+        """Call this last, because the directory of a later script counts too."""
+        for path, origin in self._data_origins.items():
+            try:
+                self._tree.check_location(path, self._script_directories)
+            except InputError as error:
+                self.problems.append(f"{origin}: {error}")
 
-def locate_model(path: Path | str) -> ModelLocation:
+
+def locate_model(path: Path | str, data_roots: tuple[str, ...] = ()) -> ModelLocation:
     """Return the location of an entry file on this machine."""
-    tree = FileTree()
+    tree = FileTree(data_roots=data_roots)
     return ModelLocation(tree, tree.resolve_reference(str(Path.cwd()), str(path)))
 
 
@@ -463,6 +478,7 @@ def read_script(location: ModelLocation, reads_shapes: bool = False) -> Script:
     reader = _ScriptReader(location.tree, reads_shapes)
     try:
         reader.read_file(location.path)
+        reader.check_data_locations()
     except _LimitExceededError as error:
         reader.problems.append(str(error))
     if reader.problems:
