@@ -17,3 +17,21 @@ every gateway and leader would have to read all feeders.
 as a continuation that edited the wrong element, remains until `grid add`, and health warns.
 
 **Test.** `tests/formats/grid/test_misread_models.py`, and `test_stored_directory_serves_its_results_and_solves_new_cases`.
+
+## Keeping the bundle
+
+The next release fixed several misreadings, and a stored model shows none of them for certain. The closest is the warning about an open fuse,
+which a model that opens the fuse's line also gets. So from model format 5 each version keeps its bundle, and a gateway imports it again
+(`service/reimport.py`).
+
+| Decision | Rejected, by reasoning |
+|---|---|
+| The manifest records the build | The importer's own digest includes the engine's version, which hosts of one build can differ in. Their gateways would replace each other's models for ever. The feeders' source digests still skip unchanged work |
+| Import only while all running coordinators and workers have the gateway's build | Waiting for every host lets one dead host keep a misread model in service |
+| The claim and the refusal are one etcd key under a lease | A durable record needs a format, a backup and a deletion, and a new attempt recreates it |
+| Switch while no forecast is pending or due, and only if the latest forecast is valid for the new model | Switching at once makes a forecast wait for the workers to load the model, or refuses it |
+| A refused model stays in service, and health reports a problem | Refusing forecasts would let a stricter importer stop a correct service |
+
+**Cost.** Each model version stores its whole bundle, even if only one feeder changed.
+
+**Test.** `tests/service/test_reimport.py`.

@@ -107,6 +107,11 @@ class Client:
     def list_model_versions(self, grid: str) -> list[types.ModelInfo]:
         return self._gateways.request_json("GET", format_path("grids", grid, "models"), list[types.ModelInfo])
 
+    def read_bundle(self, grid: str, *, model: int | None = None) -> bytes:
+        """Return the archive from which a model version, by default the current one, was imported."""
+        path = format_path("grids", grid, "bundle")
+        return self._gateways.send_request("GET", path, httpx.Response.read, query={"model": model})
+
     def update_policy(
         self,
         grid: str,

@@ -23,7 +23,7 @@ _output_file_option = click.option(
 
 @click.group("export")
 def command() -> None:
-    """Export a result as CSV or for MATPOWER or OpenDSS, or the inputs or violations of a case."""
+    """Export a result as CSV or for MATPOWER or OpenDSS, the inputs or violations of a case, or a bundle."""
 
 
 @command.command("csv")
@@ -104,6 +104,16 @@ def export_initial_state(client: "Client", grid: str, time: str, output_path: Pa
     """Write the Parquet table of the state that a case started from, also if it failed."""
     table = client.read_initial_state(grid, time)
     _write_file(output_path, table, table.freshness, as_json)
+
+
+@command.command("bundle")
+@click.argument("grid")
+@click.option("--model", "model_number", type=int, help="A model version.  [default: the current one]")
+@_output_file_option
+@pass_client
+def export_bundle(client: "Client", grid: str, model_number: int | None, output_path: Path, as_json: bool) -> None:
+    """Write the .tar.zst archive from which a model version was imported. Needs the admin token."""
+    _write_file(output_path, client.read_bundle(grid, model=model_number), None, as_json)
 
 
 @command.command("violations")

@@ -19,6 +19,7 @@ from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.model.errors import InputError
 from tdopf.service.application import ConnectionHandler, create_application
 from tdopf.service.errors import UNAVAILABLE_ERRORS
+from tdopf.service.reimport import reimport_outdated_models
 from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
@@ -60,6 +61,7 @@ async def run_gateway(context: NodeContext) -> None:
             tasks.create_task(gateway.parsers.monitor_launcher())
             tasks.create_task(gateway.access.follow_rotations())
             tasks.create_task(_prefetch_models(gateway))
+            tasks.create_task(reimport_outdated_models(gateway))
     finally:
         if server:
             server.close()

@@ -6,7 +6,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, aclosing, asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -37,19 +37,25 @@ _MAX_EVENT_BYTES = 256 << 20
 
 
 @asynccontextmanager
-async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterator[Path]:
-    """Yield the path of the request body, alone in a directory that is deleted when the context exits."""
+async def create_bundle_path(gateway: Gateway) -> AsyncIterator[Path]:
+    """Yield a path in an empty directory, which is deleted when the context exits."""
     bundle_path = Path(tempfile.mkdtemp(dir=gateway.upload_directory), "bundle")
-    reservations = ExitStack()
     try:
-        with bundle_path.open("wb") as file:
-            async for chunk in iterate_body(request, "max_bundle_bytes", gateway.settings.max_bundle_bytes):
-                reservations.enter_context(gateway.bundle_bytes.reserve(len(chunk)))
-                await asyncio.to_thread(file.write, chunk)
         yield bundle_path
     finally:
-        reservations.close()
         await asyncio.to_thread(shutil.rmtree, bundle_path.parent, ignore_errors=True)
+
+
+@asynccontextmanager
+async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterator[Path]:
+    """Yield the path of the request body, from ``create_bundle_path``."""
+    async with create_bundle_path(gateway) as bundle_path:
+        with ExitStack() as reservations:
+            with bundle_path.open("wb") as file:
+                async for chunk in iterate_body(request, "max_bundle_bytes", gateway.settings.max_bundle_bytes):
+                    reservations.enter_context(gateway.bundle_bytes.reserve(len(chunk)))
+                    await asyncio.to_thread(file.write, chunk)
+            yield bundle_path
 
 
 async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGenerator[ImportProgress | GridImport]:
@@ -61,6 +67,27 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
     if model := await _find_imported_model(gateway, grid, bundle_digest):
         yield await _register_model(gateway, replace(model, imported_feeder_count=0))
         return
+    async with aclosing(run_import_process(gateway, grid, bundle_path)) as events:
+        async for event in events:
+            if isinstance(event, ImportProgress):
+                yield event
+    assert isinstance(event, StoredModel)
+    gateway.last_imports[grid] = (bundle_digest, event)
+    outcome, feeder_count = await _register_model(gateway, event), len(event.manifest.feeders)
+    if feeder_count >= _MIN_AWAITED_FEEDER_COUNT:
+        for _ in range(_MAX_LOADING_HEARTBEAT_COUNT):
+            try:
+                await asyncio.wait_for(_wait_until_loaded(gateway, grid, outcome.grid.model.number), _HEARTBEAT_SECONDS)
+                break
+            except TimeoutError:
+                yield ImportProgress(feeder_count, feeder_count)
+    yield outcome
+
+
+async def run_import_process(
+    gateway: Gateway, grid: str, bundle_path: Path
+) -> AsyncGenerator[ImportProgress | StoredModel]:
+    """Yield progress, then the model, which is not registered yet."""
     arguments = (gateway.context.directory.path, grid, bundle_path)
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-P", "-m", import_process.__name__, *arguments),
@@ -84,16 +111,7 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
         await process.communicate()
     if isinstance(event, ErrorReply):
         raise HttpError(event.status_code, event.error, event.problems)
-    gateway.last_imports[grid] = (bundle_digest, event)
-    outcome, feeder_count = await _register_model(gateway, event), len(event.manifest.feeders)
-    if feeder_count >= _MIN_AWAITED_FEEDER_COUNT:
-        for _ in range(_MAX_LOADING_HEARTBEAT_COUNT):
-            try:
-                await asyncio.wait_for(_wait_until_loaded(gateway, grid, outcome.grid.model.number), _HEARTBEAT_SECONDS)
-                break
-            except TimeoutError:
-                yield ImportProgress(feeder_count, feeder_count)
-    yield outcome
+    yield event
 
 
 async def _wait_until_loaded(gateway: Gateway, grid: str, model_number: int) -> None:
@@ -111,11 +129,9 @@ async def _find_imported_model(gateway: Gateway, grid: str, bundle_digest: bytes
     last_digest, model = gateway.last_imports.get(grid, (None, None))
     if model is None or last_digest != bundle_digest:
         return None
-    manifest = model.manifest
-    refs = [manifest.header, manifest.index, *(entry.blob for entry in manifest.feeders)]
     with suppress(TimeoutError):  # The import process can wait for slow storage nodes, because it has a heartbeat.
         async with asyncio.timeout(_RETAIN_TIMEOUT_SECONDS):
-            return None if await gateway.context.blobs.retain(refs) else model
+            return None if await gateway.context.blobs.retain(model.manifest.list_blobs()) else model
     return None
 
 

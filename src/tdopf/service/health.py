@@ -21,9 +21,9 @@ from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM
-from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.model.case_status import CaseStatus
 from tdopf.service.errors import UNAVAILABLE_ERRORS
+from tdopf.service.model_health import check_models
 from tdopf.service.views import convert_record
 
 _MIN_DAYS_UNTIL_FULL = 14
@@ -121,16 +121,17 @@ class HealthProbe:
             reports = await asyncio.gather(*(monitoring.get_health(self._context.etcd, name) for name in names))
             collection = await read_collection_status(self._context.etcd)
             members = await list_members(self._context.etcd)
+            model_problems, model_warnings = await check_models(self._context.etcd, records)
         except UNAVAILABLE_ERRORS as error:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
         now, served = CLUSTER_CLOCK.get_time(), [grid for grid in records if grid.name not in listed.errors]
         problems = [*listed.errors.values(), *_find_grid_problems(grids), *_find_stopped_grids(served, now)]
-        problems += [*collection.find_problems(), *_find_missing_voters(self._context.config, members)]
+        problems += [*model_problems, *collection.find_problems(), *_find_missing_voters(self._context.config, members)]
         return (
             grids,
             problems,
-            [*_find_outdated_models(records), *_find_stale_grids(served, now), *_find_shortages(served)],
+            [*model_warnings, *_find_stale_grids(served, now), *_find_shortages(served)],
         )
 
 
@@ -210,15 +211,6 @@ def _find_unwritable_groups(config: ClusterConfig, nodes: tuple[NodeHealth, ...]
         names = [replica.name for replica in replicas]
         if len(config.storage_groups) > 1 and len(set(names) - unwritable_names) < compute_majority(len(names)):
             yield f"storage group {group} ({', '.join(names)}) has no writable majority, so other groups take its share"
-
-
-def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:
-    for grid in grids:
-        if grid.model.blob_format_version < MODEL_FORMAT_VERSION:
-            yield (
-                f"grid {grid.name} was imported by an earlier tdopf version, which may have misread its model, "
-                "and its forecasts are refused if that shows: add it again with `tdopf grid add`"
-            )
 
 
 def _find_unsupported_etcd(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:

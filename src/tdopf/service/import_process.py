@@ -9,6 +9,7 @@ import hashlib
 import os
 import sys
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -23,7 +24,10 @@ from tdopf.cluster.catalog.manifests import FeederEntry, ModelManifest
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
+from tdopf.cluster.transport.tasks import map_concurrently
+from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.grid.bundle import unpack_grid_bundle
@@ -36,6 +40,7 @@ from tdopf.model.errors import InputError
 from tdopf.service.errors import describe_error
 
 _CONCURRENT_WRITES = 32
+_BUNDLE_PART_BYTES, _CONCURRENT_BUNDLE_WRITES = 4 << 20, 4
 _MAX_WARNING_COUNT = 100
 _DEFINITION_MEMORY_BYTES = 8 << 30
 # An import uses every core of the gateway's machine, and must not delay a solve that runs there.
@@ -82,14 +87,23 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
     header_blob = encode_header(header)
     index_blob = encode_value([feeders[name][1] for name in header.feeder_names])
     header_ref, index_ref = await context.blobs.put_many([header_blob, index_blob])
+    bundle_refs = await _store_bundle(context.blobs, bundle_path)
     await context.blobs.wait_for_mirrors()
     model_digest = compute_model_digest(hashlib.sha256(header_blob).hexdigest(), (entry.digest for entry in entries))
     bus_count = len(header.transmission.buses.number)
-    manifest = ModelManifest(grid, model_digest, header_ref, index_ref, bus_count, entries, MODEL_FORMAT_VERSION)
+    manifest = ModelManifest(
+        grid, model_digest, header_ref, index_ref, bus_count, entries, MODEL_FORMAT_VERSION, bundle_refs, BUILD_ID
+    )
     warnings = [f"feeder {entry.name}: {warning}" for entry in entries for warning in entry.warnings]
     if len(warnings) > _MAX_WARNING_COUNT:
         warnings[_MAX_WARNING_COUNT:] = [f"and {len(warnings) - _MAX_WARNING_COUNT} more"]
     return StoredModel(manifest, len(imported), (*definition.warnings, *warnings))
+
+
+async def _store_bundle(blobs: BlobClient, bundle_path: Path) -> tuple[BlobRef, ...]:
+    with bundle_path.open("rb") as file:
+        parts = iter(partial(file.read, _BUNDLE_PART_BYTES), b"")
+        return tuple(await map_concurrently(blobs.put, parts, _CONCURRENT_BUNDLE_WRITES))
 
 
 async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str, StoredFeeder]:

@@ -445,8 +445,7 @@ class GridStore:
         conditions = [Compare.mod_revision(keys.COLLECTION_START, self._collection_revision)]
         with _report_collected_blob("the model"):
             manifest = json.decode(await self._blobs.get(model.manifest), type=ModelManifest)
-            feeder_refs = (feeder.blob for feeder in manifest.feeders)
-            await self._blobs.require_stored({model.manifest, manifest.header, manifest.index, *feeder_refs})
+            await self._blobs.require_stored({model.manifest, *manifest.list_blobs()})
         return conditions
 
     async def _refresh_after_reconnection(self, _: list[None]) -> list[None]:

@@ -17,6 +17,7 @@ LEADERS = ROOT + "leaders/"  # {grid}: the coordinator's name, under its lease
 ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: only directory version 2 and earlier wrote it
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
+REIMPORTS = ROOT + "reimports/"  # {grid}: Reimport, under the lease of the gateway that imports it again
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
 TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation

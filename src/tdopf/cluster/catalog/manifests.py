@@ -26,6 +26,15 @@ class ModelManifest(Struct, frozen=True, tag_field="format", tag="model/1"):
     bus_count: int
     feeders: tuple[FeederEntry, ...]  # In the order of header.feeder_names.
     blob_format_version: int = 1  # The MODEL_FORMAT_VERSION of the header and of every feeder.
+    # Recorded since directory version 5.
+    bundle: tuple[BlobRef, ...] = ()  # The parts of the uploaded bundle.
+    build: str = ""  # The BUILD_ID that imported it.
+
+    def list_blobs(self) -> list[BlobRef]:
+        return [self.header, self.index, *(feeder.blob for feeder in self.feeders), *self.bundle]
+
+    def needs_reimport(self, build: str) -> bool:
+        return bool(self.bundle) and self.build != build
 
 
 class Extent(NamedTuple):

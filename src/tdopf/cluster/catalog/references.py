@@ -91,8 +91,7 @@ class ReferenceWalker:
     async def list_model_blobs(self, ref: BlobRef) -> list[BlobRef]:
         if not (data := await self._read_unless_lost(ref, self.lost_manifests)):
             return [ref]
-        manifest = json.decode(data, type=ModelManifest)
-        return [ref, manifest.header, manifest.index, *(feeder.blob for feeder in manifest.feeders)]
+        return [ref, *json.decode(data, type=ModelManifest).list_blobs()]
 
     async def _read_unless_lost(self, ref: BlobRef, lost_blobs: set[BlobRef]) -> bytes | None:
         with suppress(BlobNotFoundError):

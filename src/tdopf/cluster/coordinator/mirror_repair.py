@@ -85,7 +85,7 @@ async def list_needed_blobs(catalog: Catalog, etcd: EtcdClient, grid: GridRecord
             files = (await catalog.read_result_manifest(latest.case)).files
             refs += (ref for name, file in files.items() if name != NODES_FILE for ref in file.blobs)
     model = await catalog.read_model_manifest(grid.model)
-    refs += (grid.model.manifest, model.header, model.index, *(feeder.blob for feeder in model.feeders))
+    refs += (grid.model.manifest, *model.list_blobs())
     index = (await read_root(etcd, grid.name)).index
     refs += (index, *(page.blob for page in (await catalog.store.archive.read_index(index)).pages))
     return list(filter(None, dict.fromkeys(refs)))

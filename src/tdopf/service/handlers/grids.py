@@ -20,17 +20,20 @@ from tdopf.api.types import (
     PolicyUpdate,
 )
 from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.service.access import Access
 from tdopf.service.errors import describe_error
 from tdopf.service.grid_upload import import_grid, receive_bundle
 from tdopf.service.handlers.parameters import GridName
 from tdopf.service.preconditions import create_grid_keys, read_etag_headers, require_if_match, require_upgraded_hosts
-from tdopf.service.responses import create_json_response
+from tdopf.service.responses import create_json_response, write_body
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 from tdopf.service.views import describe_grid, describe_lost_grid, describe_model
 
 ROUTES = RouteTable("Grids")
+
+_ModelNumber = Annotated[int, msgspec.Meta(description="A model version; by default, the current one.")]
 
 
 @ROUTES.add("GET", "/v1/grids", Access.READ)
@@ -107,19 +110,36 @@ async def list_model_versions(gateway: Gateway, grid: GridName) -> list[ModelInf
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/feeders", Access.READ)
-async def list_feeders(
-    gateway: Gateway,
-    grid: GridName,
-    model: Annotated[int, msgspec.Meta(description="A model version; by default, the current one.")] | None = None,
-) -> list[FeederInfo]:
+async def list_feeders(gateway: Gateway, grid: GridName, model: _ModelNumber | None = None) -> list[FeederInfo]:
     """List a grid's feeders."""
-    versions = [
-        version for version in await gateway.catalog.list_model_versions(grid) if model in (None, version.number)
-    ]
+    return [FeederInfo(entry.name, entry.node_count) for entry in (await _read_manifest(gateway, grid, model)).feeders]
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/bundle", Access.ADMIN, response_media_types=(BUNDLE_MEDIA_TYPE,))
+async def get_bundle(
+    gateway: Gateway, request: web.Request, grid: GridName, model: _ModelNumber | None = None
+) -> web.StreamResponse:
+    """Download the bundle from which a model version was imported."""
+    if not (refs := (await _read_manifest(gateway, grid, model)).bundle):
+        raise NotFoundError(f"that model version of grid {grid!r} was added by a tdopf version that kept no bundles")
+    response = web.StreamResponse(headers={"Content-Type": BUNDLE_MEDIA_TYPE})
+    response.content_length = sum(ref.size for ref in refs)
+    try:
+        for ref in refs:
+            async with gateway.open_blob(ref) as data:
+                await write_body(request, response, data)
+    except Exception:
+        if response.prepared and request.transport:  # It is too late for an error response.
+            request.transport.abort()
+        raise
+    return response
+
+
+async def _read_manifest(gateway: Gateway, grid: str, number: int | None) -> ModelManifest:
+    versions = [model for model in await gateway.catalog.list_model_versions(grid) if number in (None, model.number)]
     if not versions:
-        raise NotFoundError(f"grid {grid!r} has no model version {model}")
-    manifest = await gateway.catalog.read_model_manifest(versions[-1])
-    return [FeederInfo(entry.name, entry.node_count) for entry in manifest.feeders]
+        raise NotFoundError(f"grid {grid!r} has no model version {number}")
+    return await gateway.catalog.read_model_manifest(versions[-1])
 
 
 @ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN, other_statuses=(409, 428))

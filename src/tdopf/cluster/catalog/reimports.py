@@ -1,0 +1,34 @@
+"""A gateway's claim to import a grid's stored bundle again, and its report if that fails."""
+
+from collections.abc import Collection
+
+from msgspec import Struct, json
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import Compare, Put
+
+
+class Reimport(Struct, frozen=True):
+    manifest_digest: str  # Of the model that is being replaced.
+    problem: str | None = None  # Of the last attempt.
+
+
+async def claim_reimport(etcd: EtcdClient, grid: GridRecord, lease: int) -> bool:
+    """The claim only saves duplicate work: ``Catalog.replace_model`` compares the model that it replaces."""
+    key, value = keys.REIMPORTS + grid.name, json.encode(Reimport(grid.model.manifest.digest))
+    return (await etcd.transact([Compare.create_revision(key, 0)], [Put(key, value, lease)])).succeeded
+
+
+async def report_problem(etcd: EtcdClient, grid: GridRecord, lease: int, problem: str) -> None:
+    value = json.encode(Reimport(grid.model.manifest.digest, problem))
+    await etcd.put(keys.REIMPORTS + grid.name, value, lease=lease)
+
+
+async def read_reimports(etcd: EtcdClient, grids: Collection[GridRecord]) -> dict[str, Reimport]:
+    """Return, by grid name, the claims that concern the current models of ``grids``."""
+    items = (await etcd.get_prefix(keys.REIMPORTS)).items if grids else []
+    claims = {item.key.removeprefix(keys.REIMPORTS): json.decode(item.value, type=Reimport) for item in items}
+    digests = {grid.name: grid.model.manifest.digest for grid in grids}
+    return {name: claim for name, claim in claims.items() if claim.manifest_digest == digests.get(name)}
