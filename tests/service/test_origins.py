@@ -2,6 +2,7 @@
 
 import uuid
 
+import pandas as pd
 import pytest
 from msgspec.structs import replace
 
@@ -107,18 +108,21 @@ def test_correction_after_the_loss_of_its_origin_keeps_ramp_limits_or_fails(
         assert case.status == "failed" and "measured_p_mw" in case.reason
 
 
-def test_lost_latest_result_does_not_stop_a_grid_without_ramp_or_move_limits(cluster, client, add_model):
+def test_stated_energy_replaces_a_lost_latest_result_without_ramp_or_move_limits(cluster, client, add_model):
     grid = add_model()
     publish_forecast(client, grid, 0)
     lose_result(cluster, grid, 0)
-    publish_forecast(client, grid, 1)
+    case = run_forecast(client, grid, 1)
+    assert case.status == "failed" and "stored_kwh" in case.reason
+    publish_forecast(client, grid, 2, b"feeder,element,stored_kwh\n*,storage.*,50\n")
 
 
 def test_measured_outputs_replace_a_lost_latest_result(cluster, client, add_model):
     grid = add_model(has_ramps=True)
     origin_mw = get_outputs_mw(publish_forecast(client, grid, 0))
     lose_result(cluster, grid, 0)
-    header, rows = "feeder,element,measured_p_mw\n", [f",gen.{row},{mw}\n" for row, mw in enumerate(origin_mw, 1)]
+    header = "feeder,element,measured_p_mw,stored_kwh\nradial,storage.battery,,400\n"
+    rows = [f",gen.{row},{mw},\n" for row, mw in enumerate(origin_mw, 1)]
     case = run_forecast(client, grid, 1, (header + rows[0]).encode())
     assert case.status == "failed" and "measured_p_mw" in case.reason
     publish_forecast(client, grid, 2, (header + "".join(rows)).encode())
@@ -128,8 +132,22 @@ def test_measured_outputs_replace_a_lost_latest_result(cluster, client, add_mode
 def test_stated_settings_replace_a_lost_latest_result(cluster, client, add_model):
     grid = add_model(optimize_discrete_controls=True)
     devices = publish_forecast(client, grid, 0).read_table("devices")[["feeder", "element", "setting"]]
+    devices = pd.concat([devices, pd.DataFrame([{"feeder": "*", "element": "storage.*", "stored_kwh": 50}])])
     lose_result(cluster, grid, 0)
     case = run_forecast(client, grid, 1, devices[1:].to_csv(index=False).encode())
     assert case.status == "failed" and "setting" in case.reason
     wait_until(lambda: f"grid {grid} has published nothing" in str(client.get_health().problems))
     publish_forecast(client, grid, 2, devices.to_csv(index=False).encode())
+
+
+def test_stored_energy_follows_published_results_through_a_gap_and_a_correction(client, add_model):
+    def get_battery(result):
+        return result.read_table("ders").set_index("element").loc["storage.battery"]
+
+    grid, table = add_model(secondary_cost_scale=0), b"feeder,element,cost_per_mwh\nradial,storage.battery,0\n"
+    first = get_battery(publish_forecast(client, grid, 0, table))
+    step_kwh = (first.p_kw + 4) / 0.9 / 12  # With the idling loss and the efficiency of the engine's defaults.
+    assert first.stored_kwh == 400 and first.p_kw > 300
+    assert get_battery(publish_forecast(client, grid, 2, table)).stored_kwh == pytest.approx(400 - 2 * step_kwh)
+    corrected = get_battery(wait_for_result(client, correct_forecast(client, grid, 2, table)))
+    assert corrected.stored_kwh == pytest.approx(400 - 2 * step_kwh)

@@ -174,10 +174,11 @@ def test_output_of_a_generator_in_outage_is_rejected(solved):
 
 
 def test_ramp_limit_is_checked_from_the_stored_initial_state(solved):
+    previous_files = edit_table(solved.assemble_files(), "ders", lambda table: table.drop(columns="stored_kwh"))
     settings = GridSettings(generator_ramp_mw=np.full(2, 5.0))
     solved.grid = replace(solved.grid, header=replace(solved.grid.header, settings=settings))
     at_limit, beyond_limit = (
-        encode_initial_state(settings, add_to_cell(solved.assemble_files(), "generators", "p_mw", change_mw))
+        encode_initial_state(settings, add_to_cell(previous_files, "generators", "p_mw", change_mw))
         for change_mw in (-5, -5.0002)
     )
     forecast = apply_initial_state(create_empty_forecast(solved.grid.header), index_grid(solved.grid), at_limit)

@@ -252,6 +252,7 @@ class DerSetpoint(Struct, frozen=True):
     q_kvar: float
     price_per_mwh: Annotated[float | None, Meta(description="At the DER's terminals; null if it is not unique.")] = None
     price_per_mvarh: float | None = None
+    stored_kwh: Annotated[float | None, Meta(description="The energy or usable fuel at the interval's start.")] = None
 
 
 class DeviceSetting(Struct, frozen=True):

@@ -62,7 +62,7 @@ def _load_initial_state(
     from tdopf.model.element_index import index_grid
     from tdopf.model.errors import InputError
     from tdopf.model.forecast_time import parse_time
-    from tdopf.results.lifecycle import derive_initial_state, scale_ramp_limits
+    from tdopf.results.lifecycle import derive_initial_state, record_elapsed_time
 
     index, settings = index_grid(grid), grid.header.settings
     if not path.is_dir():
@@ -84,7 +84,7 @@ def _load_initial_state(
     state = derive_initial_state(settings, files)
     if state is not None and settings.optimize_discrete_controls:
         check_undecided_devices(index, state, forecast, str(path), is_result=True)
-    return scale_ramp_limits(settings, state, origin, end)
+    return record_elapsed_time(settings, state, origin, end)
 
 
 def _remove_regular_file(path: Path) -> None:

@@ -13,7 +13,7 @@ from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
-from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state, scale_ramp_limits
+from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state, record_elapsed_time
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.interface import IterationReport
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
@@ -57,7 +57,7 @@ class LocalSolver(LocalPool):
         header, solve_id = self._grid.header, next(self._solve_ids)
         identity = CaseIdentity(model_digest, forecast_digest, forecast_time)
         case_time = parse_time(forecast_time) if forecast_time else None
-        initial_state = scale_ramp_limits(header.settings, self.initial_state, self._origin_time, case_time)
+        initial_state = record_elapsed_time(header.settings, self.initial_state, self._origin_time, case_time)
         resolved_state = resolve_initial_state(self.index, initial_state) if initial_state else None
         case = create_case(header, forecast or create_empty_forecast(header), resolved_state, identity)
         start_time = time.perf_counter()

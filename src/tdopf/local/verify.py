@@ -26,7 +26,7 @@ from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
-from tdopf.model.result_tables import DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
+from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
@@ -39,6 +39,7 @@ from tdopf.verification.grid import (
     verify_transmission,
 )
 from tdopf.verification.shortage import verify_causes, verify_feeder_shedding
+from tdopf.verification.stored_energy import verify_stored_energy
 from tdopf.verification.summary import summarize_degradation, verify_prices, verify_summary
 
 _FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
@@ -72,6 +73,7 @@ def verify_result(
     def verify_feeder_tables(index: int) -> _FeederOutcome:
         feeder, overrides = grid.feeders[index], forecast.feeders[index]
         tables = tables_by_feeder[feeder.name]
+        stated_kwh = tables[DERS.name].pop("stored_kwh", None)  # Earlier results lack it.
         conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
         recorder = ExcessRecorder(emergency_limits) if emergency_limits else None
@@ -79,6 +81,9 @@ def verify_result(
         check, limits = verify_feeder(
             feeder, conditions, tables, bus_voltage_pu, network.base_mva, recorder=recorder, shed_fraction=shed_fraction
         )
+        if stated_kwh is not None and not check.violations:
+            names = tables[DERS.name]["element"]
+            check = replace(check, violations=tuple(verify_stored_energy(feeder, conditions, names, stated_kwh)))
         return check, limits, compute_tables_digest(tables, FEEDER_TABLES)
 
     outcomes = map_in_forks(verify_feeder_tables, len(grid.feeders), process_count, _FEEDERS_PER_TASK)

@@ -12,7 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray, encode_names
+from tdopf.model.circuit import DerKind
 from tdopf.model.conditions import get_device_names, get_device_ranges
+from tdopf.model.der_bounds import find_energy_limited
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import get_voltage_limits
 from tdopf.model.grid import Feeder, Grid, GridHeader
@@ -48,7 +50,7 @@ class FeederIndex:
     name_hashes: HashArray
     element_class: NDArray[np.uint8]
     load_count: int
-    capacity_kwh: FloatArray  # Per DER.
+    capacity_kwh: FloatArray  # Per DER. It is infinite for a generator with UseFuel, and 0 for any other source.
     device_range: FloatArray  # [device, 3]: the lowest setting, the highest and the step.
     voltage_limits_pu: tuple[float, float]  # The highest minimum and the lowest maximum of any port.
     voltage_margin_pu: float = 0.0
@@ -112,11 +114,12 @@ def build_feeder_index(feeder: Feeder) -> FeederIndex:
         raise InputError(f"feeder {feeder.name}: {name}: two element names are equal when letter case is ignored")
     dead_times = [0.0] * len(circuit.regulators) + [capacitor.dead_time_seconds for capacitor in circuit.capacitors]
     lower, upper = get_voltage_limits(conditions)
+    has_fuel = find_energy_limited(circuit.ders) & (circuit.ders.kind != DerKind.STORAGE)
     return FeederIndex(
         name_hashes=hashes,
         element_class=element_class,
         load_count=len(circuit.loads.name),
-        capacity_kwh=circuit.ders.capacity_kwh,
+        capacity_kwh=np.where(has_fuel, np.inf, circuit.ders.capacity_kwh),
         device_range=get_device_ranges(circuit),
         voltage_limits_pu=(float(lower.max(initial=0.0)), float(upper.min(initial=np.inf))),
         voltage_margin_pu=conditions.voltage_margin_pu,

@@ -13,7 +13,7 @@ from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.converter_limits import check_converter_schedules
-from tdopf.model.der_bounds import compute_der_bounds
+from tdopf.model.der_bounds import advance_stored_energy, compute_der_bounds
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.islands import shut_down_unloaded_islands
@@ -23,6 +23,8 @@ from tdopf.model.terminal_currents import apply_terminal_currents
 from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
 from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
+# Per DER: its kWh at the start of the last result, its setpoint in that result, and the hours since.
+ENERGY_ORIGIN_COLUMNS = ("previous_kwh", "previous_kw", "elapsed_hours")
 _DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
 
@@ -32,8 +34,8 @@ class FeederOverrides:
 
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
     DERs; ``setting`` and ``hold`` the devices. ``in_service`` lists the DERs and devices, and last
-    the feeder. Each limit has one value. ``previous_mva`` comes from the initial
-    state, and is [DER, (P, Q)].
+    the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
+    ``ENERGY_ORIGIN_COLUMNS`` come from the initial state.
     """
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
@@ -152,6 +154,9 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     """Return the feeder's conditions under a forecast."""
     columns = overrides.columns.copy()
     previous_mva = columns.pop("previous_mva", None)
+    if ENERGY_ORIGIN_COLUMNS[0] in columns:
+        carried_kwh = advance_stored_energy(feeder.circuit.ders, *map(columns.pop, ENERGY_ORIGIN_COLUMNS))
+        columns["stored_kwh"] = override_values(carried_kwh, columns.get("stored_kwh"))
     conditions = _override_conditions(feeder, columns, settings, overrides.interval_hours)
     conditions = _hold_slow_capacitors(feeder, conditions, overrides.interval_hours)
     if overrides.limit_rows:

@@ -190,6 +190,9 @@ DERS = ResultTable(
         ResultColumn("q_kvar", float, "kvar", "The reactive power delivered to the feeder.", min_change=0.1),
         _declare_price("price_per_mwh", "$/MWh", "The value of one more MW at its terminals.", 0.01),
         _declare_price("price_per_mvarh", "$/Mvarh", "The value of one more Mvar at its terminals."),
+        ResultColumn(
+            "stored_kwh", float, "kWh", "The energy or usable fuel at the interval's start, if any.", is_optional=True
+        ),
     ),
     key=("feeder", "element"),
 )

@@ -1,8 +1,9 @@
-"""Substitutes for a lost or expired result from which a case's ramp limits and move limits count."""
+"""Substitutes for a lost or expired result from which a case's ramp limits, move limits and stored energy count."""
 
 import numpy as np
 import pyarrow as pa
 
+from tdopf.formats.forecast.stored_energy import list_unstated_energy
 from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import decode_table
 from tdopf.model.element_index import GridIndex
@@ -15,8 +16,10 @@ def reuse_initial_state(index: GridIndex, initial_state: bytes) -> bytes | None:
     is_needed = {
         "p_mw": settings.generator_ramp_mw is not None,
         "setting": settings.optimize_discrete_controls and len(index.device_range) > 0,
+        "stored_kwh": index.capacity_kwh.any(),
     }
-    if any(is_needed[name] and table[name].null_count == len(table) for name in is_needed):
+    stated = {name for name in table.column_names if table[name].null_count < len(table)}
+    if any(is_needed[name] and name not in stated for name in is_needed):
         return None
     table = table.select([name for name in table.column_names if name != "interval_count"])
     return encode_table(table.append_column("interval_count", pa.nulls(len(table), pa.float64())))
@@ -33,4 +36,6 @@ def list_unstated_origins(index: GridIndex, forecast: Forecast) -> list[str]:
         stated_count = sum(np.isfinite(feeder.columns.get("setting", ())).sum() for feeder in forecast.feeders)
         if stated_count < len(index.device_range):
             missing.append("the setting of every regulator and capacitor")
+    if list_unstated_energy(index, forecast, np.ones(len(index.capacity_kwh), bool)):
+        missing.append("the stored_kwh of every storage unit, and of every generator with UseFuel")
     return missing

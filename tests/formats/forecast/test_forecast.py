@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.forecast import names as forecast_names
-from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state, needs_initial_state
+from tdopf.formats.forecast.initial_state import apply_initial_state, carries_setpoints, encode_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.model.arrays import encode_names
 from tdopf.model.conditions import compute_device_bounds
@@ -208,6 +208,7 @@ def apply_previous_result(forecast, generator_bus=1):
     rows = [("transformer.reg1", 1.1), ("transformer.reg2", 0.95), ("transformer.reg3", 1.0), ("capacitor.removed", 1)]
     devices = pd.DataFrame([("regulators", *row) for row in rows], columns=["feeder", "element", "setting"])
     files = {"generators.parquet": generators.to_parquet(), "devices.parquet": devices.to_parquet(store_schema=False)}
+    files["ders.parquet"] = pd.DataFrame({"element": []}).to_parquet()
     return apply_initial_state(forecast, build_grid()[1], encode_initial_state(SETTINGS, files))
 
 
@@ -227,7 +228,7 @@ def test_ramp_limits_stay_inside_the_generator_range(p_max_mw, generator_bus, ex
     forecast = apply_previous_result(parse_lines("element,p_mw", f"gen.1,{p_max_mw}"), generator_bus)
     generators = forecast.transmission.generators
     assert list(zip(generators.p_min_mw, generators.p_max_mw, strict=True)) == [expected, (0, 120)]
-    assert needs_initial_state(SETTINGS) and not needs_initial_state(GridSettings())
+    assert carries_setpoints(SETTINGS) and not carries_setpoints(GridSettings())
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.decoding import decode_feeder_solution
 from tdopf.local.solve import LocalSolver
 from tdopf.model.conditions import compute_device_bounds
-from tdopf.model.der_bounds import compute_der_bounds
+from tdopf.model.der_bounds import advance_stored_energy, compute_der_bounds
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from testbed.grids import write_csv, write_grid_directory
@@ -80,6 +80,32 @@ def test_upper_bound_is_the_most_that_a_random_device_delivers(tmp_path, seed):
                 elif name.startswith("storage") and p_max_kw[index] < ders.p_cap_kw[index]:
                     devices.request_power(name, p_max_kw[index], 0, stored_kwh=stored_kwh[index])
                     assert devices.measure_energy_change(name) == pytest.approx(-1, abs=1e-4), name
+
+
+def charges_across_a_breakpoint(ders, index, p_kw):
+    """With a point of the curve between the DC and the AC power, the engine's efficiency leaves the curve."""
+    if (curve_index := ders.rules.curve_index[index]) < 0:
+        return False
+    (power_pu, efficiency), drawn_pu = ders.rules.efficiency_curves[curve_index], -p_kw / ders.rating_kva[index]
+    return any((power_pu < drawn_pu) & (drawn_pu < power_pu / efficiency))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_carried_energy_is_that_of_the_engines_storage(tmp_path, seed):
+    rng, model = np.random.default_rng(seed), draw_der_model(seed)
+    ders = import_in_process(write_model(tmp_path, model, STIFF_CIRCUIT)).circuit.ders
+    stored_kwh, hours = (ders.reserve_kwh + ders.capacity_kwh) / 2, np.full(len(ders.name), 1 / 12)
+    bounds = compute_der_bounds(ders, ders.nominal_kw, stored_kwh)
+    with EngineDevices(STIFF_CIRCUIT + model) as devices:
+        for name in ("der_p_min_kw", "der_p_max_kw"):
+            p_kw = rng.uniform(0.3, 1, len(hours)) * bounds[name]
+            change_kwh = advance_stored_energy(ders, stored_kwh, p_kw, hours) - stored_kwh
+            rows = [(index, name) for index, name in enumerate(decode_names(ders.name)) if name.startswith("storage")]
+            rows = [(index, name) for index, name in rows if not charges_across_a_breakpoint(ders, index, p_kw[index])]
+            assert rows
+            for index, element in rows:
+                devices.request_power(element, p_kw[index], 0, stored_kwh=stored_kwh[index])
+                assert change_kwh[index] == pytest.approx(devices.measure_energy_change(element), abs=1e-3), element
 
 
 def test_random_devices_deliver_the_published_setpoints_from_night_to_noon(tmp_path):

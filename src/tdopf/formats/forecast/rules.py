@@ -54,7 +54,7 @@ VALUE_COLUMNS = {
     ),
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
-    "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE,), non_negative_classes=()),
+    "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE, ElementClass.GENERATOR), non_negative_classes=()),
     "setting": ValueColumn("setting", _DEVICES, non_negative_classes=(), kind=ColumnKind.RATIO),
     "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
     "voltage_min_pu": ValueColumn("voltage_min_pu", _VOLTAGES, kind=ColumnKind.RATIO, feeder_classes=("bus",)),
@@ -273,7 +273,10 @@ def _clamp_stored_energy(
 
     problems.add_where(
         np.abs(excess_kwh) > _STORED_ENERGY_TOLERANCE * capacity_kwh,
-        lambda k: f"{describe_reading(k)} by more than {_STORED_ENERGY_TOLERANCE:.0%} of kWhRated",
+        lambda k: (
+            describe_reading(k)
+            + (f" by more than {_STORED_ENERGY_TOLERANCE:.0%} of kWhRated" if capacity_kwh[k] else "; it has no tank")
+        ),
     )
     clamped = np.flatnonzero(np.abs(excess_kwh) > 0).tolist()
     warnings = [f"{describe_reading(k)}; it is clamped to that" for k in clamped[:_LISTED_READING_COUNT]]

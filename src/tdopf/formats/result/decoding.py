@@ -106,11 +106,16 @@ def decode_feeder_tables(files: Mapping[str, bytes], feeder_names: tuple[str, ..
 
 
 def decode_rows_by_feeder(files: Mapping[str, bytes], declaration: ResultTable) -> dict[str, Columns]:
-    """Return the required columns of each feeder that has any rows. A null feeder has the empty name."""
+    """Return the columns of each feeder that has any rows, with the optional numbers other than prices that it has.
+
+    A null feeder has the empty name.
+    """
     with _open_file(files, declaration.file_name) as data:
         table = decode_table(data)
         owners = table["feeder"].cast(pa.string()).fill_null("").combine_chunks().dictionary_encode()
-        columns = convert_columns(table, declaration.required_schema)
+        optional = [column for column in declaration.own_columns if column.type is float and not column.is_price]
+        schema = {column.name: float for column in optional if column.name in table.column_names}
+        columns = convert_columns(table, declaration.required_schema | schema)
     owner_index = owners.indices.to_numpy()
     row_groups = np.split(np.argsort(owner_index, kind="stable"), np.cumsum(np.bincount(owner_index)))[:-1]
     return {
