@@ -26,4 +26,5 @@ def build_open_feeder() -> Feeder:
 def create_outage_solution(circuit: Circuit, conditions: FeederConditions) -> FeederSolution:
     """Return zero voltages and DER outputs, with the devices at their present settings."""
     no_power = np.zeros(len(circuit.ders.name))
-    return FeederSolution(np.zeros(len(circuit.nodes.name), complex), no_power, no_power, conditions.device_setting)
+    voltage_pu, shed_fraction = np.zeros(len(circuit.nodes.name), complex), float(conditions.is_islanded)
+    return FeederSolution(voltage_pu, no_power, no_power, conditions.device_setting, shed_fraction=shed_fraction)

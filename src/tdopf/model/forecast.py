@@ -20,7 +20,7 @@ from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.terminal_currents import apply_terminal_currents
-from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
+from tdopf.model.transmission import Buses, Generators, Statuses, TransmissionNetwork, find_bus_indices, get_statuses
 from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
 # Per DER: its kWh at the start of the last result, its setpoint in that result, and the hours since.
@@ -35,7 +35,7 @@ class FeederOverrides:
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
     DERs; ``setting`` and ``hold`` the devices. ``in_service`` lists the DERs and devices, and last
     the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
-    ``ENERGY_ORIGIN_COLUMNS`` come from the initial state.
+    ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
     """
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
@@ -44,7 +44,8 @@ class FeederOverrides:
 
     @property
     def in_service(self) -> bool:
-        return "in_service" not in self.columns or bool(self.columns["in_service"][-1] != 0)
+        is_connected = "in_service" not in self.columns or bool(self.columns["in_service"][-1] != 0)
+        return is_connected and "is_islanded" not in self.columns
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,10 +87,12 @@ class OverrideTable:
 
     def get_service_flags(self) -> BoolArray:
         """Return whether each feeder is in service."""
-        if "in_service" not in self.columns:
+        columns: dict[str, PackedArrays] = {
+            name: packed for name, packed in self.columns.items() if name in ("in_service", "is_islanded")
+        }
+        if not columns:
             return np.ones(self.feeder_count, bool)
-        table = OverrideTable(self.feeder_count, {"in_service": self.columns["in_service"]})
-        return np.array([overrides.in_service for overrides in table], bool)
+        return np.array([overrides.in_service for overrides in OverrideTable(self.feeder_count, columns)], bool)
 
 
 def pack_overrides(feeders: Sequence[FeederOverrides]) -> OverrideTable:
@@ -134,6 +137,16 @@ def list_connected_buses(header: GridHeader, feeders: OverrideTable) -> list[int
     return list(compress(header.feeder_bus_numbers, feeders.get_service_flags().tolist()))
 
 
+def disconnect_islanded_feeders(header: GridHeader, buses: Buses, feeders: OverrideTable) -> OverrideTable:
+    """Take each feeder out of service whose bus is de-energised in ``buses``."""
+    is_islanded = feeders.get_service_flags() & ~buses.in_service[find_bus_indices(buses, header.feeder_bus_numbers)]
+    if not is_islanded.any():
+        return feeders
+    starts = np.zeros(len(feeders), np.int64)
+    flags = pack_slices(np.ones(1), starts, starts + is_islanded)
+    return replace(feeders, columns=feeders.columns | {"is_islanded": flags})
+
+
 def override_values(own: np.ndarray | float, values: FloatArray | None, factor: float = 1.0) -> FloatArray:
     """Return ``factor * values`` where they are given, and ``own`` elsewhere."""
     if values is None:
@@ -162,7 +175,7 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     if overrides.limit_rows:
         conditions = apply_limit_rows(feeder.circuit, conditions, overrides.limit_rows)
     if not overrides.in_service:
-        return replace(conditions, in_service=False)
+        return replace(conditions, in_service=False, is_islanded="is_islanded" in columns)
     if "in_service" in columns:
         is_out = columns["in_service"][: len(feeder.circuit.ders.name)] == 0
         bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in _DER_BOUND_FIELDS}

@@ -19,13 +19,14 @@ _LOSS_FRACTION_MAX = 0.1  # Of the power that an island's units absorb.
 
 
 def resolve_islands(
-    network: TransmissionNetwork, source: str, feeder_bus_numbers: Sequence[int] = ()
+    network: TransmissionNetwork, source: str, feeder_bus_numbers: Sequence[int] = (), *, sheds_load: bool = False
 ) -> TransmissionNetwork:
     """Return ``network`` with one reference bus per island, and with islands that have no generator out of service.
 
     DC lines supply an island, but each side has its own reference.
     An island keeps its first reference bus; without one, the bus with the most generating capacity becomes the
-    reference. Raises ``InputError``, prefixed by ``source``, for each island with load or feeders but no generator.
+    reference. Raises ``InputError``, prefixed by ``source``, for each island with load or feeders but no generator,
+    unless ``sheds_load``.
     """
     buses, generators, branches = network.buses, network.generators, network.branches
     bus_count = len(buses.number)
@@ -35,7 +36,7 @@ def resolve_islands(
 
     has_demand = (compute_consumer_load(buses) != 0) | np.isin(buses.number, feeder_bus_numbers)
     problems = []
-    for label in np.unique(island[buses.in_service & has_demand & ~energised]):
+    for label in np.unique(island[buses.in_service & has_demand & ~energised]) if not sheds_load else ():
         numbers = buses.number[island == label]
         feeder_count = np.isin(feeder_bus_numbers, numbers).sum()
         problems.append(

@@ -20,7 +20,6 @@ from tdopf.model.result_tables import (
     ResultTable,
     Schema,
 )
-from tdopf.model.shortage import compute_sheddable_load
 from tdopf.model.solution import FeederSolution, TransmissionSolution
 from tdopf.model.transmission import Buses, find_bus_indices
 
@@ -106,7 +105,7 @@ def build_bus_shedding(buses: Buses, shed_mva: ComplexArray | None) -> Columns:
     shed_mva = np.zeros(0, complex) if shed_mva is None else shed_mva
     rows = np.flatnonzero(shed_mva)
     with np.errstate(divide="ignore", invalid="ignore"):
-        fraction = shed_mva.real[rows] / compute_sheddable_load(buses).real[rows]
+        fraction = shed_mva.real[rows] / buses.load_mw[rows]
     return {
         "bus": buses.number[rows],
         "p_mw": shed_mva.real[rows],

@@ -19,6 +19,7 @@ class SheddingCause(StrEnum):
     CONGESTION = "congestion"  # Limits of branches or DC lines separate the load from spare generation.
     VOLTAGE = "voltage"  # Voltage limits or a lack of reactive power do.
     FEEDER_LIMITS = "feeder_limits"  # The feeder's own limits; its bus could supply the load.
+    ISLANDED = "islanded"  # Outages leave it without any generator.
     UNKNOWN = "unknown"  # The result has no prices.
 
 
@@ -34,6 +35,12 @@ def compute_sheddable_load(buses: Buses) -> ComplexArray:
     """Return the load in MVA of which each bus can shed a fraction. It is 0 unless the bus's consumers draw P."""
     load_mva = compute_consumer_load(buses)
     return np.where(buses.in_service & (load_mva.real > 0), load_mva, 0)
+
+
+def add_islanded_load(own: Buses, buses: Buses, shed_mva: ComplexArray | None) -> ComplexArray | None:
+    """Add to ``shed_mva`` the whole load of each of ``buses`` that is de-energised, unlike in the model ``own``."""
+    islanded_mva = compute_sheddable_load(replace(buses, in_service=own.in_service & ~buses.in_service))
+    return islanded_mva + (0 if shed_mva is None else shed_mva) if islanded_mva.any() else shed_mva
 
 
 def compute_sheddable_feeder_mw(load_kw: FloatArray) -> float:

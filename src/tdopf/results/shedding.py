@@ -77,6 +77,7 @@ def _find_causes(
         share = _compute_congestion_shares(network, solution, limits, spare_mw, bus, q_per_p, value)
         causes[is_network & (share >= 0.5)] = SheddingCause.CONGESTION
     causes[is_local] = SheddingCause.FEEDER_LIMITS
+    causes[~network.buses.in_service[bus]] = SheddingCause.ISLANDED
     return causes.tolist()
 
 

@@ -1,6 +1,6 @@
 """The release check of one feeder."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -69,8 +69,10 @@ def verify_feeder(
     """
     circuit, findings = feeder.circuit, Findings(feeder.name)
     expected = name_rows(list_feeder_keys(circuit))
-    if not (largest := float(conditions.in_service)) >= shed_fraction >= 0:
-        findings.add_violation("loads", "shed_fraction", detail=f"value {shed_fraction:.9g}, limits 0 and {largest:g}")
+    lowest, highest = float(conditions.is_islanded), float(conditions.in_service or conditions.is_islanded)
+    if not lowest <= shed_fraction <= highest:
+        detail = f"value {shed_fraction:.9g}, limits {lowest:g} and {highest:g}"
+        findings.add_violation("loads", "shed_fraction", detail=detail)
     tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
     # The devices of a feeder that is out of service stay at their present settings, whole or not.
     if not findings.violations and conditions.in_service and len(conditions.device_setting):
@@ -91,7 +93,6 @@ def verify_feeder(
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)
         der_mw = solution.der_p_kw / 1e3
-        is_consuming = conditions.load_kw > 0
         totals = FeederTotals(
             bus_voltage_pu=float(bus_voltage_pu),
             draw_mw=flow.draw_mva.real,
@@ -101,10 +102,10 @@ def verify_feeder(
             device_operation_cost=compute_operation_cost(circuit, conditions, solution.device_setting),
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),
             max_limit_violation_pu=findings.max_limit_violation_pu,
-            shed_fraction=float(shed_fraction),
-            shed_mw=shed_fraction and float(shed_fraction * conditions.load_kw @ is_consuming / 1e3),
-            shed_mvar=shed_fraction and float(shed_fraction * conditions.load_kvar @ is_consuming / 1e3),
         )
+    if totals and shed_fraction:
+        shed_kw, shed_kvar = shed_fraction * np.array([conditions.load_kw, conditions.load_kvar]) @ (conditions.load_kw > 0)
+        totals = replace(totals, shed_fraction=float(shed_fraction), shed_mw=float(shed_kw) / 1e3, shed_mvar=float(shed_kvar) / 1e3)
     excesses = recorder.get_excesses() if recorder else None
     return FeederCheck(feeder.name, tuple(findings.violations), totals, excesses), findings.get_binding_limits()
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from tdopf.model.arrays import IntegerArray
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import Columns, Tables, build_transmission_solution, list_transmission_keys
+from tdopf.model.result import Columns, Tables, build_transmission_solution, create_empty_columns, list_transmission_keys
 from tdopf.model.result_tables import DC_LINES, SHEDDING
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
@@ -70,8 +70,7 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
     if (DC_LINES.name in expected) != (DC_LINES.name in tables):
         findings.add_violation(DC_LINES.file_name, "missing_row" if DC_LINES.name in expected else "unknown_row")
         expected.pop(DC_LINES.name, None)
-    if SHEDDING.name in tables:
-        check_bus_shedding(findings, header.settings.shortage, network, tables[SHEDDING.name])
+    check_bus_shedding(findings, header, network, tables.get(SHEDDING.name) or create_empty_columns(SHEDDING.schema))
     # No check uses a price, which is null where the optimum does not determine it.
     price = tables["buses"]["price_per_mwh"]
     tables = tables | {"buses": tables["buses"] | {"price_per_mwh": np.where(np.isnan(price), 0.0, price)}}

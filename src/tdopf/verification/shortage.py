@@ -22,23 +22,22 @@ from tdopf.verification.findings import (
 _FRACTION_TOLERANCE = 1e-9
 
 
-def check_bus_shedding(
-    findings: Findings, policy: ShortagePolicy | None, network: TransmissionNetwork, shedding: Columns
-) -> None:
+def check_bus_shedding(findings: Findings, header: GridHeader, network: TransmissionNetwork, shedding: Columns) -> None:
     """Check the rows of ``shedding`` without a feeder. After a violation, they may name buses that do not exist."""
-    buses, rows = network.buses, select_rows(shedding, shedding["feeder"] == b"")
-    index = np.flatnonzero(np.isin(buses.number, rows["bus"]))
+    policy, buses, rows = header.settings.shortage, network.buses, select_rows(shedding, shedding["feeder"] == b"")
+    is_consumer = (buses.load_mw > 0) & (True if buses.is_internal is None else ~buses.is_internal)
+    is_islanded = is_consumer & header.transmission.buses.in_service & ~buses.in_service & (policy is not None)
+    index = np.flatnonzero(np.isin(buses.number, rows["bus"]) | is_islanded)
     names, violation_count = Elements(buses.number[index], "bus."), len(findings.violations)
     rows = findings.align_rows(SHEDDING.name, rows, names)
     if len(findings.violations) > violation_count:
         return
     if policy is None:
         findings.check_errors(names, "shedding_not_permitted", np.hypot(rows["p_mw"], rows["q_mvar"]), 0.0, "MVA")
-    is_consumer = buses.in_service & (buses.load_mw > 0) & (True if buses.is_internal is None else ~buses.is_internal)
-    load_mw, load_mvar = np.where(is_consumer, [buses.load_mw, buses.load_mvar], 0.0)[:, index]
+    load_mw, load_mvar = np.where(is_consumer & buses.in_service | is_islanded, [buses.load_mw, buses.load_mvar], 0.0)[:, index]
     bounds, tolerance = (np.zeros(len(index)), load_mw), TOLERANCE_PU * network.base_mva
     findings.check_bounds(names, "shed_p", rows["p_mw"], bounds, "MW", base=network.base_mva, list_binding=False)
-    fraction = rows["fraction"].clip(0, 1)
+    fraction = rows["fraction"].clip(is_islanded[index], 1)
     findings.check_errors(names, "shed_fraction", rows["fraction"] - fraction, _FRACTION_TOLERANCE, "")
     findings.check_errors(names, "shed_fraction", rows["p_mw"] - fraction * load_mw, tolerance, "MW")
     findings.check_errors(names, "power_factor", rows["q_mvar"] - fraction * load_mvar, tolerance, "Mvar")

@@ -71,7 +71,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     # Set for a replay whose original never got an initial state. It derives one when it starts, as a study does.
     derives_initial_state: bool = False
     starts_cold: bool = False  # Set for a replay of a replay that descends from a batch's study.
-    # Set on publication, and only in a grid with [shortage], which no host before directory version 5 serves.
+    # Set on publication. An earlier release drops them, and has no grid with [shortage], so they are then 0 anyway.
     unserved_mw: float = 0.0
     penalty_cost: float = 0.0
     shedding_description: str | None = None  # What is shed, where and why.

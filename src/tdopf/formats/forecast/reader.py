@@ -62,6 +62,7 @@ from tdopf.model.forecast import (
     Forecast,
     OverrideTable,
     apply_transmission_overrides,
+    disconnect_islanded_feeders,
     list_connected_buses,
     override_values,
     split_status_column,
@@ -145,7 +146,7 @@ def parse_forecast(
     network = _override_network(own, values, source, warnings)
     feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
-        network = resolve_islands(network, source, feeder_buses)
+        network = resolve_islands(network, source, feeder_buses, sheds_load=header.settings.shortage is not None)
     if not is_lenient:
         warnings += check_energised_elements(own, network, values.get("in_service"), ProblemList(source))
     network, current_warnings = apply_terminal_currents(network, compute_load_scale(len(network.buses.number), values))
@@ -155,6 +156,8 @@ def parse_forecast(
         shut_down_islands = shut_down_surplus_islands if is_lenient else shut_down_unloaded_islands
         network, island_warnings = shut_down_islands(network, source, feeder_buses)
         warnings += [*island_warnings, *_describe_feeder_outages(header.feeder_names, feeders)]
+    if "in_service" in values and header.settings.shortage is not None:
+        feeders = disconnect_islanded_feeders(header, network.buses, feeders)
     warnings += check_converter_schedules(network)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
     is_shut_down = is_available & ~network.generators.in_service

@@ -364,7 +364,7 @@ def check_energised_elements(
     """
     buses, was_dead, warnings = network.buses, ~own.buses.in_service, []
     problems.add_where(
-        ~buses.in_service & (compute_consumer_load(buses) != 0) & (compute_consumer_load(own.buses) == 0),
+        was_dead & ~buses.in_service & (compute_consumer_load(buses) != 0) & (compute_consumer_load(own.buses) == 0),
         lambda k: (
             f"bus.{buses.number[k]} is out of service, so its load of {buses.load_mw[k]:g} MW and "
             f"{buses.load_mvar[k]:g} Mvar cannot be served; return a branch to service, or remove the load"

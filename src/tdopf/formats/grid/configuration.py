@@ -2,6 +2,7 @@
 
 import difflib
 import tomllib
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
@@ -68,6 +69,18 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     shortage: ShortageConfiguration | None = None
 
 
+_TABLE_TYPES: dict[str, type[msgspec.Struct]] = {
+    "powermodels_itd": ItdConfiguration,
+    "emergency_limits": EmergencyLimitsConfiguration,
+    "shortage": ShortageConfiguration,
+}
+
+
+def _describe_unknown_key(key: str, known_keys: Iterable[str]) -> str:
+    suggestions = difflib.get_close_matches(key.lower(), known_keys, n=1)
+    return f"unknown key {key!r}" + "".join(f"; did you mean {name!r}?" for name in suggestions)
+
+
 def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:
     """Parse ``grid.toml``. Each key is converted separately, so that the error lists every problem."""
     try:
@@ -82,9 +95,14 @@ def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:
     values = {}
     for key, value in document.items():
         if key not in fields:
-            suggestions = difflib.get_close_matches(key.lower(), fields, n=1)
-            problems.add(f"unknown key {key!r}" + "".join(f"; did you mean {name!r}?" for name in suggestions))
+            problems.add(_describe_unknown_key(key, fields))
             continue
+        if key in _TABLE_TYPES and isinstance(value, dict):
+            own_keys = _TABLE_TYPES[key].__struct_fields__
+            for name in [name for name in value if name not in own_keys]:
+                misplaced = f"the key {name!r} belongs above the first [table]"
+                problems.add(f"[{key}]: {misplaced if name in fields else _describe_unknown_key(name, own_keys)}")
+                del value[name]
         try:
             values[key] = msgspec.convert(value, fields[key].type)
         except (msgspec.ValidationError, OverflowError) as error:

@@ -18,6 +18,7 @@ from tdopf.formats.grid import tables as grid_tables
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
+from tdopf.formats.grid.shortage_warnings import list_shortage_warnings
 from tdopf.formats.grid.tables import Record
 from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes, list_joined_numbers
 from tdopf.formats.grid.voltage_levels import list_voltage_level_columns, read_voltage_levels
@@ -150,6 +151,8 @@ class _DefinitionReader:
         self._check_source_locations({path for _, path in models if path})
         raise_problems(self._problems)
         assert network is not None
+        if settings.shortage is not None:
+            self._warnings += list_shortage_warnings(settings.shortage, network, self._configuration_path)
 
         header = GridHeader(
             name=configuration.name,
@@ -165,7 +168,7 @@ class _DefinitionReader:
             open_bay_elements=self._open_bay_elements,
             movable_position_elements=self._movable_position_elements,
         )
-        feeder_settings = replace(settings, generator_ramp_mw=None)
+        feeder_settings = replace(settings, generator_ramp_mw=None, shortage=None)
         feeders = tuple(
             FeederDefinition(
                 parameters, self._tree, path, costs[parameters.name], held[parameters.name], feeder_settings
