@@ -28,6 +28,7 @@ from tdopf.model.result import build_feeder_solution
 from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import find_bus_indices
 from tdopf.results.pipeline import FeederFinalizer, FeederResult, assemble_result, finalize_transmission
+from tdopf.verification.grid import sum_secondary_costs
 
 REPEAT_COUNT = 9
 
@@ -98,9 +99,10 @@ def time_finalization(grid: Grid, forecast: Forecast, files: dict[str, bytes], p
 
     print({name: f"{len(data) / 1e6:.2f} MB" for name, data in files.items()}, f"load average {os.getloadavg()[0]:.0f}")
     print_timing(f"encode and verify feeders, {process_count} processes", finalize_feeders)
-    solve_statistics = SolveStatistics(summary["objective"], 0, 0, 0.0, summary["kkt_residual"], False)
     identity = {name: summary[name] for name in ("model_digest", "forecast_digest", "forecast_time", "solve_seconds")}
     ordered = [results[name] for name in header.feeder_names]
+    control_cost, _ = sum_secondary_costs(network, solution, [result.check for result in ordered])
+    solve_statistics = SolveStatistics(summary["objective"] + control_cost, 0, 0, 0.0, summary["kkt_residual"], False)
     print_timing("encode and verify transmission", partial(finalize_transmission, header, network, solution))
     transmission = finalize_transmission(header, network, solution)
     print_timing("assemble", partial(assemble_result, transmission, solve_statistics, ordered, **identity))

@@ -42,7 +42,10 @@ def list_shedding(files):
 def test_all_load_of_the_island_is_shed(grid):
     _, files = solve_table(grid, OUTAGES)
     summary, feeder_mw = json.loads(files["summary.json"]), grid.feeders[0].conditions.load_kw.sum() / 2000
-    assert list_shedding(files) == [(2, None, 45, 1, "islanded"), (2, "radial", pytest.approx(feeder_mw), 1, "islanded")]
+    assert list_shedding(files) == [
+        (2, None, 45, 1, "islanded"),
+        (2, "radial", pytest.approx(feeder_mw), 1, "islanded"),
+    ]
     assert summary["penalty_cost"] == pytest.approx(10_000 * (45 + feeder_mw))
     assert len(summary["warnings"]) == 1 and "(cause: islanded): 45 MW at bus 2" in summary["warnings"][0]
     assert decode_table(files["boundaries.parquet"], "radial")["p_mw"].to_pylist() == [0]

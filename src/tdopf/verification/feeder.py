@@ -104,8 +104,12 @@ def verify_feeder(
             max_limit_violation_pu=findings.max_limit_violation_pu,
         )
     if totals and shed_fraction:
-        shed_kw, shed_kvar = shed_fraction * np.array([conditions.load_kw, conditions.load_kvar]) @ (conditions.load_kw > 0)
-        totals = replace(totals, shed_fraction=float(shed_fraction), shed_mw=float(shed_kw) / 1e3, shed_mvar=float(shed_kvar) / 1e3)
+        shed_kw, shed_kvar = (
+            shed_fraction * np.array([conditions.load_kw, conditions.load_kvar]) @ (conditions.load_kw > 0)
+        )
+        totals = replace(
+            totals, shed_fraction=float(shed_fraction), shed_mw=float(shed_kw) / 1e3, shed_mvar=float(shed_kvar) / 1e3
+        )
     excesses = recorder.get_excesses() if recorder else None
     return FeederCheck(feeder.name, tuple(findings.violations), totals, excesses), findings.get_binding_limits()
 

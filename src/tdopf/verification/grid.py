@@ -8,7 +8,13 @@ import numpy as np
 
 from tdopf.model.arrays import IntegerArray
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import Columns, Tables, build_transmission_solution, create_empty_columns, list_transmission_keys
+from tdopf.model.result import (
+    Columns,
+    Tables,
+    build_transmission_solution,
+    create_empty_columns,
+    list_transmission_keys,
+)
 from tdopf.model.result_tables import DC_LINES, SHEDDING
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices

@@ -34,7 +34,9 @@ def check_bus_shedding(findings: Findings, header: GridHeader, network: Transmis
         return
     if policy is None:
         findings.check_errors(names, "shedding_not_permitted", np.hypot(rows["p_mw"], rows["q_mvar"]), 0.0, "MVA")
-    load_mw, load_mvar = np.where(is_consumer & buses.in_service | is_islanded, [buses.load_mw, buses.load_mvar], 0.0)[:, index]
+    load_mw, load_mvar = np.where(is_consumer & buses.in_service | is_islanded, [buses.load_mw, buses.load_mvar], 0.0)[
+        :, index
+    ]
     bounds, tolerance = (np.zeros(len(index)), load_mw), TOLERANCE_PU * network.base_mva
     findings.check_bounds(names, "shed_p", rows["p_mw"], bounds, "MW", base=network.base_mva, list_binding=False)
     fraction = rows["fraction"].clip(is_islanded[index], 1)

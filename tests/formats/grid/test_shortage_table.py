@@ -51,7 +51,9 @@ def test_grid_check_warns_about_prices_that_defeat_their_purpose(tmp_path):
     assert "= 35 is below the offer of 1 generator(s), such as gen.2 at 36.4 $/MWh" in offer
     assert "no branch has a rating B or C above its rating A" in rating
     (tmp_path / "rated.m").write_text(SMALL_TRANSMISSION.read_text().replace("120 0 0 0", "120 0 150 0", 1))
-    assert read_definition(tmp_path, tmp_path / "rated.m", shortage=table | {"lost_load_price_per_mwh": 37}).warnings == ()
+    assert (
+        read_definition(tmp_path, tmp_path / "rated.m", shortage=table | {"lost_load_price_per_mwh": 37}).warnings == ()
+    )
 
 
 def test_prices_are_no_input_of_a_feeder_import(tmp_path):
