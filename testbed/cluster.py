@@ -171,11 +171,15 @@ class RunningCluster:
     def stop(self):
         stop_supervisor(self.directory)
 
+    def clear_memory(self):
+        """Remove what a reboot of the stopped host would."""
+        for path in (self.directory.config_vote_path, *self.directory.nodes_directory.glob("*/marks-v1")):
+            shutil.rmtree(VolatileRecord(path).directory, ignore_errors=True)
+
     def destroy(self):
         """Stop, and delete the nodes' data (etcd preallocates 128 MB a member). The logs remain."""
         self.stop()
-        for path in self.directory.nodes_directory.glob("*/marks-v1"):
-            shutil.rmtree(VolatileRecord(path).directory, ignore_errors=True)
+        self.clear_memory()
         shutil.rmtree(self.directory.nodes_directory, ignore_errors=True)
 
     def restart(self, **options):

@@ -11,9 +11,10 @@ from tdopf.cluster.config import layout
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.provisioning import initialize_deployment, provision_host
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.node import StorageSettings
 from tdopf.cluster.supervisor.config_exchange import adopt_config, check_transition
-from tdopf.cluster.supervisor.config_vote import cast_vote, read_vote
+from tdopf.cluster.supervisor.config_voter import ConfigVoter, read_vote
 from tdopf.cluster.supervisor.messages import VoteRequest
 from tdopf.model.errors import InputError
 
@@ -247,5 +248,6 @@ def test_vote_keeps_an_infinite_setting(directory):
     config = directory.read_config()
     proposal = layout.merge_settings(config, {"storage": {"scrub_bytes_per_second": float("inf")}})
     proposal = msgspec.structs.replace(proposal, revision=2)
-    assert asyncio.run(cast_vote(directory, VoteRequest(config, 1, proposal))).is_granted
+    request = VoteRequest(config, 1, proposal, accepts_data_loss=True)
+    assert asyncio.run(ConfigVoter(ClusterContext(directory)).cast_vote(request)).is_granted
     assert read_vote(directory).accepted == proposal

@@ -56,7 +56,7 @@ def test_supervisor_that_does_not_answer_at_the_new_address_runs_no_etcd_member(
 @pytest.mark.parametrize("resolves_to_itself", [False, True])
 def test_former_machine_of_an_unchanged_address_runs_no_etcd_member(tmp_path, resolves_to_itself):
     with start_deployment(tmp_path, "abc", workers_per_host=0, roles=(Role.ETCD,)) as cluster:
-        former, config, refusal = cluster.get_host("former"), cluster.config, "does not answer at"
+        former, config, refusal = cluster.get_host("former"), cluster.config, "another machine answers at"
         cluster.get_host("c").stop()
         shutil.copytree(cluster.get_host("c").path, former.path)
         cluster.start_host("c")

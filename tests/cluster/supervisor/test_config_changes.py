@@ -141,8 +141,9 @@ async def accept_proposal(context, host_names):
     """Leave the votes of a command that was interrupted before it distributed its change."""
     proposal = replace(set_setting(1)(context.config), revision=2)
     for name in host_names:
-        request = VoteRequest(context.config, 7, proposal)
-        await context.rpc.call(context.config.get_host(name).address, REQUEST_VOTE, request, timeout=60)
+        address, request = context.config.get_host(name).address, VoteRequest(context.config, 1 << 40, proposal)
+        while not (await context.rpc.call(address, REQUEST_VOTE, request, timeout=60)).is_granted:
+            await asyncio.sleep(0.05)
     return proposal
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.config_exchange import adopt_newest_config
-from tdopf.cluster.supervisor.config_vote import cast_vote, read_vote
+from tdopf.cluster.supervisor.config_voter import ConfigVoter, read_vote
 from tdopf.cluster.supervisor.host import Supervisor
 from tdopf.cluster.supervisor.messages import VoteRequest
 from tdopf.filesystem.durability import write_durably
@@ -31,7 +31,7 @@ def test_host_with_a_full_disk_starts_after_it_missed_a_change(tmp_path, is_rese
             assert (host.directory.read_config() == cluster.config) == is_reserve_usable
 
 
-@pytest.mark.parametrize("module_name", ["config_vote", "host"])
+@pytest.mark.parametrize("module_name", ["config_voter", "host"])
 def test_host_with_a_full_disk_stores_a_vote_and_a_certificate(tmp_path, module_name):
     def write_to_full_disk(path, data):
         if cluster.directory.config_reserve_path.exists():
@@ -39,16 +39,17 @@ def test_host_with_a_full_disk_stores_a_vote_and_a_certificate(tmp_path, module_
         write_durably(path, data)
 
     async def store_vote_and_certificate(context):
-        await cast_vote(context.directory, VoteRequest(context.config, ballot=7))
+        await ConfigVoter(context).cast_vote(VoteRequest(context.config, ballot))
         await Supervisor(context)._set_certificate(pem)
 
     with start_cluster(tmp_path, roles=["storage"]) as cluster:
         cluster.stop()
+        ballot = read_vote(cluster.directory).promised_ballot + 7
         pem = cluster.directory.certificate_path.read_bytes() + b"\n"
         with (
             mock.patch(f"tdopf.cluster.supervisor.{module_name}.write_durably", write_to_full_disk),
             mock.patch.object(Supervisor, "_reconcile_nodes"),
         ):
             cluster.run(store_vote_and_certificate)
-        assert read_vote(cluster.directory).promised_ballot == 7
+        assert read_vote(cluster.directory).promised_ballot == ballot
         assert cluster.directory.certificate_path.read_bytes() == pem

@@ -8,12 +8,14 @@ import ssl
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from tdopf.cluster.config.machines import MachineStore
 from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.filesystem.durability import write_durably
 from tdopf.model.errors import InputError
@@ -67,6 +69,10 @@ class ClusterDirectory:
         self._config_version: tuple[int, int] | None = None
         self._last_check_time = 0.0
         self._common_format_version = 0
+
+    @cached_property
+    def machine(self) -> MachineStore:
+        return MachineStore(self.path / "machine")
 
     def get_node_directory(self, node_name: str) -> Path:
         return self.nodes_directory / node_name

@@ -11,11 +11,11 @@ A stopped member therefore starts in one of three ways:
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
 from math import inf
 
+from tdopf.cluster.config.machines import UNTAGGED
 from tdopf.cluster.etcd.member import EtcdMember
-from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls
+from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls, parse_voter_url
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, Survey, recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
@@ -35,17 +35,10 @@ _RECOVERY_LEASE_SECONDS = 3.0
 
 
 class EtcdGate:
-    def __init__(
-        self,
-        context: ClusterContext,
-        member: EtcdMember,
-        state: ProcessState,
-        check_for_successor: Callable[[], Awaitable[None]],
-    ) -> None:
+    def __init__(self, context: ClusterContext, member: EtcdMember, state: ProcessState) -> None:
         self._context = context
         self._member = member
         self._state = state
-        self._check_for_successor = check_for_successor  # Raises if another machine has replaced this host.
         # Holds at most one task, which owns the etcd process. _lock serialises its replacement.
         self._activity = BackgroundTasks()
         self._lock = asyncio.Lock()
@@ -81,9 +74,9 @@ class EtcdGate:
         is_serving = is_running and await member.is_serving(member.config.address)
         is_starting = member.is_starting or (is_running and self._state.pid is None)
         activity = MemberActivity(is_running, is_serving, is_starting)
-        return MemberProbe(
-            activity, member.describe_disk(), self._is_waiting, get_peer_urls(self._context.config), member.is_joining
-        )
+        peer_urls = get_peer_urls(self._context.config)
+        machine = member.machine.get_view(peer.host for peer in member.get_peers())
+        return MemberProbe(activity, member.describe_disk(), self._is_waiting, peer_urls, member.is_joining, machine)
 
     async def read_entry_digests(self, request: EntryRequest) -> list[EntryDigest]:
         directory, first_index = self._member.data_directory, request.first_index
@@ -96,7 +89,7 @@ class EtcdGate:
 
     async def list_voter_urls(self) -> list[str]:
         members = await fetch_replayed_members(self._member.peers, [self._member.config], self._member.timeout_factor)
-        return [member["peerURLs"][0] for member in members if not member.get("isLearner")]
+        return [parse_voter_url(member).url for member in members if not member.get("isLearner")]
 
     async def stop_member(self, request: GateRequest) -> MemberDisk:
         async with self._lock:
@@ -142,8 +135,6 @@ class EtcdGate:
 
     async def _run_unprompted(self) -> int:
         member = self._member
-        if self._has_failed:  # etcd panics if a successor with its identity has acknowledged entries that it lacks.
-            await self._check_for_successor()
         if await member.has_current_disk():
             needs_rejoin = (
                 self._has_failed
@@ -214,6 +205,8 @@ class EtcdGate:
             peer_urls, binary = get_peer_urls(config), await member.find_binary()
         if mode is not StartMode.RESUME:
             member.replace_directory(follows_barrier=False)
+        if mode is StartMode.BOOTSTRAP:
+            member.machine.update_record(voter_tag=UNTAGGED)
         return await member.run_until_exit(binary, peer_urls, bootstrap=mode is StartMode.BOOTSTRAP)
 
     async def _rejoin_cluster(self) -> int:

@@ -4,8 +4,10 @@ import asyncio
 import logging
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from tdopf.cluster.config.machines import UNTAGGED
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, Get, Json, Put
@@ -21,6 +23,22 @@ _HEDGE_SECONDS = 0.5
 _SERVING_TIMEOUT_SECONDS = 2.0
 _REPLAY_POLL_SECONDS = 1.0
 _REPLAY_TIMEOUT_SECONDS = 60.0
+
+
+class VoterUrl(NamedTuple):
+    """etcd ignores the user name in a peer URL, except that a member without a log finds its identity by its URL."""
+
+    url: str
+    tag: int  # The generation of the machine that added the voter, as that user name.
+
+    def __str__(self) -> str:
+        return self.url if self.tag == UNTAGGED else self.url.replace("//", f"//{self.tag}@")
+
+
+def parse_voter_url(member: Json) -> VoterUrl:
+    url = member["peerURLs"][0]
+    tag = urlsplit(url).username
+    return VoterUrl(url.replace(f"//{tag}@", "//"), int(tag or UNTAGGED))
 
 
 def get_peer_url(member: NodeConfig, hostname: str | None = None) -> str:
@@ -46,16 +64,26 @@ async def list_members(etcd: EtcdClient) -> list[Json]:
     return list((await _post(etcd, "list", {"linearizable": True}))["members"])
 
 
-def find_voter_id(members: list[Json], member: NodeConfig) -> int | None:
-    """Return the identity that has a vote at the address of ``member``."""
-    voters = (each for each in members if get_peer_url(member) in each["peerURLs"] and not each.get("isLearner"))
-    return next((int(voter["ID"]) for voter in voters), None)
+def find_voter_id(members: list[Json], member: NodeConfig, tag: int | None = None) -> int | None:
+    """Return the identity that has a vote at the address of ``member``; if a ``tag`` is given, only one with it."""
+    voters = (each for each in _select_at_address(members, member) if not each.get("isLearner"))
+    return next((int(voter["ID"]) for voter in voters if tag in (None, parse_voter_url(voter).tag)), None)
+
+
+def find_highest_tag(members: list[Json], member: NodeConfig) -> int:
+    """Return the generation of the latest machine that has added ``member``. A voter has no name before it starts."""
+    own = [each for each in _select_at_address(members, member) if each.get("name", "") in ("", member.name)]
+    return max((parse_voter_url(each).tag for each in own), default=UNTAGGED)
 
 
 def name_peer_urls(members: list[Json], voter: NodeConfig) -> dict[str, str]:
     """Return the ``initial-cluster`` of ``voter``. Only its own name matters, and another's may be missing or equal."""
-    urls = [member["peerURLs"][0] for member in members]
-    return {voter.name if url == get_peer_url(voter) else f"peer/{index}": url for index, url in enumerate(urls)}
+    own = max(_select_at_address(members, voter), key=parse_voter_url)
+    return {voter.name if each is own else f"peer/{index}": each["peerURLs"][0] for index, each in enumerate(members)}
+
+
+def _select_at_address(members: list[Json], member: NodeConfig) -> list[Json]:
+    return [each for each in members if parse_voter_url(each).url == get_peer_url(member)]
 
 
 async def confirm_membership(etcd: EtcdClient, config: ClusterConfig, member: NodeConfig) -> None:
@@ -64,39 +92,52 @@ async def confirm_membership(etcd: EtcdClient, config: ClusterConfig, member: No
     await etcd.transact([Compare.value(_LOCK_KEY, member.name.encode())], [Delete(_LOCK_KEY)])
 
 
-async def replace_identity(etcd: EtcdClient, config: ClusterConfig, member: NodeConfig) -> list[Json]:
-    """Give ``member`` a vote at its address, in place of its predecessor at another. Return the new member list.
+async def replace_identity(
+    etcd: EtcdClient, config: ClusterConfig, member: NodeConfig, tag: int = UNTAGGED, generation: int = UNTAGGED
+) -> list[Json]:
+    """Give ``member`` a vote with ``tag`` at its address, in place of its predecessor. Return the new member list.
 
+    The predecessor is at another address, or belongs to a machine before this one's ``generation``.
     A voter is removed only while all configured ones exist, so a quorum is never less than their majority.
     """
     is_current = await _record_revision(etcd, config)
     if not (await etcd.transact([is_current], [Get(_REVISION_KEY)])).succeeded:
         raise EtcdError(f"another member has a newer configuration than this host's revision {config.revision}")
     obsolete_ids: list[str] = []
-    if await _find_predecessor_id(etcd, config, member):
+    if await _find_predecessor_id(etcd, config, member, generation):
         await _acquire_lock(etcd, member, is_current)
         # Only a count of the voters that is taken under the lock still holds at the removal.
-        obsolete_ids += filter(None, [await _find_predecessor_id(etcd, config, member)])
+        obsolete_ids += filter(None, [await _find_predecessor_id(etcd, config, member, generation)])
     # Directory version 3 rejoins as a learner, and may have been interrupted.
     other_urls = set(get_peer_urls(config).values()) - {get_peer_url(member)}
     members = await list_members(etcd)
-    obsolete_ids += [each["ID"] for each in members if each.get("isLearner") and each["peerURLs"][0] not in other_urls]
+    obsolete_ids += [
+        each["ID"] for each in members if each.get("isLearner") and parse_voter_url(each).url not in other_urls
+    ]
     for member_id in obsolete_ids:
         await _post(etcd, "remove", {"ID": member_id})
-    members = (await _post(etcd, "add", {"peerURLs": [get_peer_url(member)]}))["members"]
+    members = (await _post(etcd, "add", {"peerURLs": [str(VoterUrl(get_peer_url(member), tag))]}))["members"]
+    if len(_select_at_address(members, member)) > 1:  # Another machine of this host has added a voter meanwhile.
+        await _post(etcd, "remove", {"ID": str(find_voter_id(members, member, tag))})
+        raise EtcdError(f"another machine of host {member.host} has added {member.name}")
     logger.info("etcd member has a new identity", extra={"node": member.name, "removed_ids": obsolete_ids})
     return members
 
 
-async def _find_predecessor_id(etcd: EtcdClient, config: ClusterConfig, member: NodeConfig) -> str | None:
+async def _find_predecessor_id(
+    etcd: EtcdClient, config: ClusterConfig, member: NodeConfig, generation: int
+) -> str | None:
     """Return the voter to remove before ``member`` is added, or None if a vote is vacant. Raise if it must wait."""
     voters = [each for each in await list_members(etcd) if not each.get("isLearner")]
     peer_urls = get_peer_urls(config)
-    moved = [voter for voter in voters if voter["peerURLs"][0] not in peer_urls.values()]
+    if find_highest_tag(voters, member) > generation:
+        raise EtcdError(f"a later machine of host {member.host} runs {member.name}")
+    occupants = _select_at_address(voters, member)
+    moved = [voter for voter in voters if parse_voter_url(voter).url not in peer_urls.values()]
     # A member has no name until its first start.
-    predecessors = [voter for name in (member.name, "") for voter in moved if voter.get("name", "") == name]
+    predecessors = occupants + [voter for name in (member.name, "") for voter in moved if voter.get("name", "") == name]
     if len(voters) < len(peer_urls):
-        if any(voter.get("name") for voter in predecessors):
+        if occupants or any(voter.get("name") for voter in predecessors):
             raise EtcdError(
                 f"only {len(voters)} of {len(peer_urls)} members have a vote: start or move the others first"
             )

@@ -101,7 +101,7 @@ async def build_member_options(
         "listen-client-urls": f"https://{Address(listen_ip, member.port)}",
         "advertise-client-urls": f"https://{member.address}",
         "listen-peer-urls": get_peer_url(member, listen_ip),
-        "initial-advertise-peer-urls": get_peer_url(member),
+        "initial-advertise-peer-urls": peer_urls[member.name],
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": "new" if bootstrap else "existing",
         "initial-cluster-token": config.cluster_id,

@@ -17,6 +17,7 @@ from types import NoneType
 
 import msgspec
 
+from tdopf.cluster.config.machines import MachineView, select_retired
 from tdopf.cluster.config.schema import Address, ClusterConfig, Role
 from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import Get, KeyValue
@@ -67,6 +68,7 @@ class MemberProbe(msgspec.Struct, frozen=True):
     is_waiting: bool  # Stopped, and willing to coordinate a recovery.
     peer_urls: dict[str, str] | None = None  # Of every member, by its supervisor's configuration.
     is_joining: bool = False  # Its process starts, or is about to start, without a log.
+    machine: MachineView = MachineView()
 
 
 PROBE_MEMBER = Method("gate.probe_member", GateRequest, MemberProbe)
@@ -103,6 +105,8 @@ async def survey_members(config: ClusterConfig, rpc: RpcClient, names: Collectio
         # A member that has moved would otherwise stand in for its successor, whose log it lacks.
         if isinstance(reply, MemberProbe) and reply.peer_urls not in (None, get_peer_urls(config)):
             replies[name] = RefusedError("its host's configuration has the etcd members at other addresses")
+    for name in select_retired({name: each.machine for name, each in replies.items() if isinstance(each, MemberProbe)}):
+        replies[name] = RefusedError("the machine that answers is retired")
     probes = {name: reply for name, reply in replies.items() if isinstance(reply, MemberProbe)}
     return Survey(probes, {name: str(reply) for name, reply in replies.items() if name not in probes})
 

@@ -22,7 +22,7 @@ class Assurance(IntEnum):
     """What the operator has stated, in place of evidence."""
 
     NONE = 0
-    DISKS_ARE_CURRENT = 1  # No reachable member's directory is an old copy.
+    DISKS_ARE_CURRENT = 1  # No reachable member's directory is an old copy, and no former machine runs.
     LOSS_IS_ACCEPTED = 2
 
 
@@ -40,6 +40,7 @@ class MemberDisk(msgspec.Struct, frozen=True):
     commit_index: int = 0
     has_failed: bool = False  # The log is unreadable, or etcd has lately exited on it several times in succession.
     is_witness: bool = False  # Its database is no unverified copy of another member's.
+    has_foreign_voter: bool = False  # The voter is that of the host's former machine, which may be running it.
 
     @property
     def has_entries(self) -> bool:
@@ -86,9 +87,10 @@ def plan_recovery(
     if len(logs) < majority or not any(disk.has_entries for disk in disks.values()):
         return _plan_without_majority_of_logs(disks, absent_count, assurance)
     ranking = sorted(logs, key=lambda name: (logs[name], disks[name].vote_term), reverse=True)
-    started = ranking[: max(majority, sum(position == logs[ranking[0]] for position in logs.values()))]
+    ranking = _exclude_foreign_voters(ranking, disks, majority, assurance)
+    started = ranking[: max(majority, sum(logs[name] == logs[ranking[0]] for name in ranking))]
     if absent_count and assurance < Assurance.DISKS_ARE_CURRENT:
-        copies = [name for name in logs if disks[name].is_copy]
+        copies = [name for name in logs if disks[name].is_copy or disks[name].has_foreign_voter]
         if len(logs) - max(len(copies), 1) < majority:
             old_disks = f"the copied directories of {', '.join(copies)}" if copies else "one old disk"
             reason = f"the {len(logs)} reachable logs of {member_count} etcd members cannot outvote {old_disks}"
@@ -134,6 +136,20 @@ def choose_empty_voters(
         reason = f"the surviving etcd log needs {missing_count - len(candidates)} more of its members at {missing_urls}"
         raise RecoveryBlockedError(reason, None)
     return dict.fromkeys(candidates[:missing_count], StartMode.EMPTY)
+
+
+def _exclude_foreign_voters(
+    ranking: list[str], disks: Mapping[str, MemberDisk], majority: int, assurance: Assurance
+) -> list[str]:
+    """Start no voter that a former machine may be running. If they are a majority, the whole cluster was copied."""
+    own = [name for name in ranking if not disks[name].has_foreign_voter]
+    if len(own) >= majority and disks[own[0]].log_position == disks[ranking[0]].log_position:
+        return own
+    if len(ranking) - len(own) < majority and assurance < Assurance.DISKS_ARE_CURRENT:
+        names = ", ".join(name for name in ranking if name not in own)
+        reason = f"a copied log is needed, and the former machine of {names} may still vote with it: power that off"
+        raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
+    return ranking
 
 
 def _exclude_failed_logs(

@@ -15,6 +15,7 @@ from tdopf.cluster.etcd.database import read_applied_index
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.member_client import MemberStatus
 from tdopf.cluster.etcd.membership import (
+    find_highest_tag,
     find_voter_id,
     list_members,
     name_peer_urls,
@@ -58,7 +59,13 @@ async def prepare_rejoin(
     """
     await write_barrier(member.peers)
     members = await list_members(member.peers)
-    voter_id = find_voter_id(members, member.config)
+    record = member.machine.record
+    tag = record.generation if record.voter_tag is None else record.voter_tag
+    voter_id = find_voter_id(members, member.config, tag)
+    if (later_tag := find_highest_tag(members, member.config)) > record.generation:
+        known_generations = member.machine.record.known_generations | {member.config.host: later_tag}
+        member.machine.update_record(known_generations=known_generations)  # The supervisor then retires this machine.
+        raise EtcdError(f"a later machine of host {member.config.host} runs {member.config.name}")
     log = await member.read_log() or LogState(None, 0)
     statuses = await _read_peer_statuses(member)
     comparison = await _compare_logs(member, log, config, rpc, statuses)
@@ -75,11 +82,12 @@ async def prepare_rejoin(
     # A leader never sends again what a member has acknowledged in its term.
     await _choose_leader(member, sources, needs_new_term=voter_id is not None)
     if voter_id is None:
-        members = await replace_identity(member.peers, config, member.config)
+        members = await replace_identity(member.peers, config, member.config, tag, record.generation)
     details = {"node": member.config.name, "reason": defect, "sources": sorted(sources)}
     level = logging.ERROR if comparison is _LogComparison.DIVERGED else logging.WARNING
     logger.log(level, "etcd member starts with an empty directory", extra=details)
     member.replace_directory(follows_barrier=True, has_diverged=comparison is _LogComparison.DIVERGED)
+    member.machine.update_record(voter_tag=tag)
     return binary, name_peer_urls(members, member.config)
 
 

@@ -10,6 +10,7 @@ from blake3 import blake3
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.storage.digest import HASH_BYTES
+from tdopf.cluster.storage.group_call import gather_unretired_replies
 from tdopf.cluster.storage.messages import (
     ADVANCE_MARKS,
     GET_LOCAL_MARKS,
@@ -85,7 +86,7 @@ def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
 async def synchronize_marks(config: ClusterConfig, rpc: RpcClient) -> list[int]:
     """Store the marks of all reachable nodes on each; return the groups of which no majority took part."""
     addresses = [node.address for node in config.get_nodes(Role.STORAGE)]
-    replies = await rpc.gather_replies(addresses, GET_LOCAL_MARKS, None, QUERY_TIMEOUT_SECONDS)
+    replies = await gather_unretired_replies(rpc, addresses, GET_LOCAL_MARKS, QUERY_TIMEOUT_SECONDS)
     marks = merge_marks(*replies.values())
     acknowledgements = await rpc.gather_replies(list(replies), ADVANCE_MARKS, marks, REQUEST_TIMEOUT_SECONDS)
     return sorted(config.storage_groups.keys() - config.find_majority_groups(set(acknowledgements)))
@@ -134,7 +135,7 @@ class MarkExchange:
         others = [node for node in self._get_config().get_nodes(Role.STORAGE) if node.name != self._node.name]
         peers = {node.address for node in others if node.storage_group == self._node.storage_group}
         addresses = [node.address for node in others]
-        replies = await self._rpc.gather_replies(addresses, GET_LOCAL_MARKS, None, _TIMEOUT_SECONDS)
+        replies = await gather_unretired_replies(self._rpc, addresses, GET_LOCAL_MARKS, _TIMEOUT_SECONDS)
         if len(peers & replies.keys()) < count_required_peers(len(peers) + 1, await self._has_own_marks()):
             return False
         is_current = self.is_current or len(replies) + 1 >= compute_majority(len(others) + 1)

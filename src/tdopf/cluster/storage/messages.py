@@ -6,6 +6,7 @@ from uuid import UUID
 
 import msgspec
 
+from tdopf.cluster.config.machines import MachineView
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.storage.digest import CHUNK_BYTES, BlobRef
 from tdopf.cluster.transport.method import Method
@@ -90,6 +91,7 @@ class LocateReply(msgspec.Struct, frozen=True):
     # The node's own group, in its configuration. A node of directory version 3 sends neither field.
     config_revision: int = 0
     replicas: tuple[Address, ...] = ()
+    machine: MachineView = MachineView()
 
 
 class NodeTime(msgspec.Struct, frozen=True):

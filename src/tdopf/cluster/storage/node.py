@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from tdopf.cluster.config.schema import Address, ClusterConfig
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import Address
 from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS, ClockReading
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.runtime.token_replacement import is_etcd_authoritative
@@ -40,14 +41,14 @@ class StorageNode:
         self._start_time = time.monotonic()
         self._pending_write_bytes = 0
 
-    def get_handlers(self, get_config: Callable[[], ClusterConfig], group: int) -> Handlers:
+    def get_handlers(self, directory: ClusterDirectory, group: int) -> Handlers:
         return {
             messages.WRITE_BLOB: self._write_blob,
             messages.WRITE_RESERVED_BLOB: partial(self._write_blob, reserve_fraction=1.0),
             messages.WRITE_PART: self._write_part,
             messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
-            messages.LOCATE_BLOBS: lambda refs: self._locate_blobs(refs, get_config(), group),
+            messages.LOCATE_BLOBS: lambda refs: self._locate_blobs(refs, directory, group),
             messages.REPAIR_BLOB: self._repairer.request_repair,
             messages.COPY_BLOBS: self._repairer.copy_blobs,
             PAUSE_BACKGROUND_WORK: self._repairer.pause_work,
@@ -118,10 +119,13 @@ class StorageNode:
             return messages.ReadReply(None, memoryview(b""))
         return messages.ReadReply(hash_list, memoryview(data))
 
-    def _locate_blobs(self, refs: list[BlobRef], config: ClusterConfig, group: int) -> messages.LocateReply:
+    def _locate_blobs(self, refs: list[BlobRef], directory: ClusterDirectory, group: int) -> messages.LocateReply:
+        config = directory.get_config(max_age_seconds=0.0)
+        directory.machine.load_record()
+        machine = directory.machine.get_view(node.host for node in config.storage_groups[group])
         held_indices = [index for index, ref in enumerate(refs) if self._store.has_blob(ref)]
         replicas = tuple(config.get_storage_addresses(group))
-        return messages.LocateReply(held_indices, len(config.storage_groups), config.revision, replicas)
+        return messages.LocateReply(held_indices, len(config.storage_groups), config.revision, replicas, machine)
 
     async def _retain_blobs(self, refs: list[BlobRef]) -> list[bool]:
         return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])
@@ -161,7 +165,7 @@ async def run_storage(context: NodeContext) -> None:
     has_etcd_quorum = partial(is_etcd_authoritative, context)
     mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config, has_etcd_quorum)
     node = StorageNode(store, committer, mark_exchange, repairer)
-    handlers = node.get_handlers(partial(context.directory.get_config, max_age_seconds=0.0), context.node.storage_group)
+    handlers = node.get_handlers(context.directory, context.node.storage_group)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(context.serve(handlers, get_details=node.get_details))
         tasks.create_task(committer.commit_batches())

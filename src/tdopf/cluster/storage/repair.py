@@ -12,6 +12,7 @@ from functools import partial
 from itertools import chain
 from pathlib import Path
 
+from tdopf.cluster.config.machines import select_retired
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.storage.capacity import GrowthEstimator
 from tdopf.cluster.storage.digest import BlobRef
@@ -146,7 +147,8 @@ class Repairer:
         if self.has_copied_blobs or self._has_own_blobs:
             return set(self._get_peers())
         replies = await self._rpc.gather_replies(self._get_peers(), LOCATE_BLOBS, [], REQUEST_TIMEOUT_SECONDS)
-        return {peer for peer, reply in replies.items() if own_address in reply.replicas or not reply.replicas}
+        informed = {peer for peer, reply in replies.items() if own_address in reply.replicas or not reply.replicas}
+        return informed - select_retired({peer: reply.machine for peer, reply in replies.items()})
 
     async def _find_missing_blobs(self, peers: list[Address]) -> tuple[set[Address], bool]:
         """Add what only ``peers`` hold to ``suspect_blobs``.

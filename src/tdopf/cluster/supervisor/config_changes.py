@@ -17,7 +17,8 @@ from tdopf.cluster.supervisor.config_exchange import (
     send_config,
     validate_successor,
 )
-from tdopf.cluster.supervisor.config_vote import choose_successor, read_vote
+from tdopf.cluster.supervisor.config_vote import choose_successor
+from tdopf.cluster.supervisor.config_voter import read_vote
 from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.cluster.supervisor.replica_moves import check_address_change, check_service_moves, wait_until_movable
 from tdopf.model.errors import InputError

@@ -5,17 +5,21 @@ revision that any supervisor holds is the cluster's configuration.
 """
 
 import asyncio
+import hashlib
+import json
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.machines import list_voter_hosts
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
-from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION
+from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_DIGEST, GET_CONFIG_REVISION
 from tdopf.cluster.transport.method import RpcError
 from tdopf.model.errors import InputError
 
@@ -50,6 +54,20 @@ async def adopt_newest_config(context: ClusterContext) -> None:
             await adopt_config(directory, _select_config(configs, context.config))
         except (InputError, OSError) as error:
             logger.error("configuration refused", extra={"error": str(error)})
+
+
+def compute_config_digest(config: ClusterConfig) -> tuple[int, str]:
+    """Return the revision, and a digest of the contents."""
+    return config.revision, hashlib.sha256(json.dumps(to_builtins(config), sort_keys=True).encode()).hexdigest()
+
+
+async def list_conflicting_hosts(context: ClusterContext) -> list[str]:
+    """Return the voters that hold other contents under this host's revision, as after ``--accept-data-loss``."""
+    config = context.config
+    names = {config.get_host(name).address: name for name in list_voter_hosts(config)}
+    replies = await context.rpc.gather_replies(list(names), GET_CONFIG_DIGEST, None, PROBE_TIMEOUT_SECONDS)
+    own = compute_config_digest(config)
+    return [names[address] for address, reply in replies.items() if reply[0] == config.revision and reply != own]
 
 
 async def fetch_newest_config(context: ClusterContext) -> ClusterConfig | None:

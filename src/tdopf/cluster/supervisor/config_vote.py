@@ -5,59 +5,23 @@ accepted it, so neither concurrent nor interrupted commands can give one revisio
 """
 
 import asyncio
-import json
 import random
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
-from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
-from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.schema import FIRST_GROUP, ClusterConfig, HostConfig, Role, compute_majority
+from tdopf.cluster.config.machines import list_voter_hosts, select_retired
+from tdopf.cluster.config.schema import ClusterConfig, HostConfig, compute_majority
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.supervisor.config_exchange import (
-    PROBE_TIMEOUT_SECONDS,
-    VALIDATION_TIMEOUT_SECONDS,
-    adopt_config,
-    validate_successor,
-)
+from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, VALIDATION_TIMEOUT_SECONDS
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, REQUEST_VOTE, ClusterError, Vote, VoteRequest
 from tdopf.cluster.transport.method import RemoteError, RpcError
-from tdopf.filesystem.durability import write_durably
 
 _MAX_BALLOT_COUNT = 10
 _MAX_RETRY_DELAY_SECONDS = 0.2
-
-
-def read_vote(directory: ClusterDirectory) -> Vote:
-    """Return the host's vote on the successor of its configuration."""
-    revision = directory.get_config(max_age_seconds=0.0).revision
-    with suppress(FileNotFoundError, ValueError, ValidationError):  # A damaged file counts as a lost disk.
-        vote = convert(json.loads(directory.config_vote_path.read_bytes()), Vote)
-        if vote.revision == revision:
-            return vote
-    return Vote(revision)
-
-
-async def cast_vote(directory: ClusterDirectory, request: VoteRequest) -> Vote:
-    """Promise ``request.ballot`` or, if the request has a proposal, accept it. The vote is durable on return."""
-    await adopt_config(directory, request.predecessor)
-    current = directory.get_config(max_age_seconds=0.0)
-    if request.proposal and current.revision == request.predecessor.revision:
-        await validate_successor(current, request.proposal)
-    vote = read_vote(directory)
-    # A ballot is promised only once, so two proposers that choose the same one cannot both have a majority.
-    min_ballot = vote.promised_ballot if request.proposal else vote.promised_ballot + 1
-    if vote.revision != request.predecessor.revision or request.ballot < min_ballot:
-        return vote
-    vote = replace(vote, promised_ballot=request.ballot)
-    if request.proposal:
-        vote = replace(vote, accepted_ballot=request.ballot, accepted=request.proposal)
-    with directory.release_config_space():
-        # Unlike msgspec's encoder, this one keeps a setting of inf.
-        write_durably(directory.config_vote_path, json.dumps(to_builtins(vote)).encode())
-    return replace(vote, is_granted=True)
+_ABSTENTION_PROBLEM = (
+    "its vote may be outdated, so it abstains until it has reached the other hosts, or until `cluster resume`"
+)
 
 
 async def choose_successor(
@@ -74,12 +38,17 @@ async def choose_successor(
     voter has already adopted a successor. With ``accepts_minority``, ``proposal`` replaces an earlier one that is
     refused, since that could otherwise block every change.
     """
-    replicas = current.get_nodes(Role.ETCD) or current.storage_groups[FIRST_GROUP]
-    voters = [current.get_host(name) for name in dict.fromkeys(node.host for node in replicas)] or list(current.hosts)
-    ballot = 0
+    voters = list(map(current.get_host, list_voter_hosts(current)))
+
+    async def collect_votes(request: VoteRequest) -> tuple[list[Vote], list[str]]:
+        votes, errors = await request_votes(context, voters, request)
+        errors += [f"host {name}: {_ABSTENTION_PROBLEM}" for name, vote in votes.items() if vote.abstains]
+        return [vote for vote in votes.values() if not vote.abstains], sorted(errors)
+
+    ballot = 0  # The refusal of the first request reports the voters' ballots.
     for _ in range(_MAX_BALLOT_COUNT):
-        request = VoteRequest(current, ballot + 1)
-        votes, errors = await _request_votes(context, voters, request)
+        request = VoteRequest(current, ballot + 1, accepts_data_loss=accepts_minority)
+        votes, errors = await collect_votes(request)
         quorum = max(len(votes), 1) if accepts_minority else compute_majority(len(voters))
         if len(votes) < quorum:
             raise ClusterError(
@@ -95,7 +64,7 @@ async def choose_successor(
                 if not accepts_minority or candidate == proposal:
                     raise
                 candidate = proposal
-            votes, errors = await _request_votes(context, voters, replace(request, proposal=candidate))
+            votes, errors = await collect_votes(replace(request, proposal=candidate))
             if sum(vote.is_granted for vote in votes) >= quorum:
                 return candidate
             if len(votes) < quorum:
@@ -110,11 +79,11 @@ async def choose_successor(
     )
 
 
-async def _request_votes(
+async def request_votes(
     context: ClusterContext, voters: list[HostConfig], request: VoteRequest
-) -> tuple[list[Vote], list[str]]:
-    """Return the votes, and an error message for each voter without one."""
-    votes, errors = [], []
+) -> tuple[dict[str, Vote], list[str]]:
+    """Return the votes by host name, and an error message for each voter without one."""
+    votes, errors = {}, []
 
     async def request_vote(host: HostConfig) -> Vote:
         revision = await context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
@@ -128,9 +97,12 @@ async def _request_votes(
 
     async def record_vote(host: HostConfig) -> None:
         try:
-            votes.append(await request_vote(host))
+            votes[host.name] = await request_vote(host)
         except RpcError as error:
             errors.append(f"host {host.name}: {error}")
 
     await asyncio.gather(*map(record_vote, voters))
-    return votes, sorted(errors)
+    for name in select_retired({name: vote.machine for name, vote in votes.items()}):
+        errors.append(f"host {name}: the machine that answers is retired")
+        del votes[name]
+    return votes, errors

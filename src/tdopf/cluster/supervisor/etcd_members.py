@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import shutil
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection
 from contextlib import aclosing, suppress
 from typing import NamedTuple
 
@@ -56,9 +56,7 @@ class EtcdMembers:
             FORWARD_READ: lambda read: self._context.etcd.answer_forwarded_read(read),
         }
 
-    async def run_member(
-        self, config: NodeConfig, state: ProcessState, check_for_successor: Callable[[], Awaitable[None]]
-    ) -> None:
+    async def run_member(self, config: NodeConfig, state: ProcessState) -> None:
         """Keep the member running until cancelled."""
         directory = self._context.directory
         evidence = self._evidence.setdefault(config, DiskEvidence(get_data_directory(directory, config.name)))
@@ -67,7 +65,7 @@ class EtcdMembers:
             aclosing(ReplicaReader(directory, member)) as reader,
         ):
             await member.find_binary()  # Without one, the member must count as absent in a recovery.
-            gate = EtcdGate(self._context, member, state, check_for_successor)
+            gate = EtcdGate(self._context, member, state)
             self._enabled[config.name] = _EnabledMember(gate, reader)
             cleanup = asyncio.create_task(self._free_space_periodically(member))
             try:
@@ -75,6 +73,9 @@ class EtcdMembers:
             finally:
                 cleanup.cancel()
                 del self._enabled[config.name]
+
+    def is_enabled(self, member_name: str) -> bool:
+        return member_name in self._enabled
 
     async def check_join(self, config: NodeConfig) -> None:
         """Raise unless this host has free ports for the member, and an executable that its peers accept."""

@@ -6,13 +6,11 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
-from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
@@ -33,15 +31,21 @@ from tdopf.cluster.runtime.token_replacement import (
 from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, RECORD_UPGRADE, confirm_upgrade
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_changes import finish_interrupted_change
-from tdopf.cluster.supervisor.config_exchange import adopt_config, adopt_newest_config
-from tdopf.cluster.supervisor.config_vote import cast_vote
+from tdopf.cluster.supervisor.config_exchange import (
+    adopt_config,
+    adopt_newest_config,
+    compute_config_digest,
+    list_conflicting_hosts,
+)
+from tdopf.cluster.supervisor.config_voter import ConfigVoter
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
-from tdopf.cluster.supervisor.host_identity import REPLICA_ROLES, HostIdentity
+from tdopf.cluster.supervisor.hardware import watch_vm_generation
+from tdopf.cluster.supervisor.machine_registry import MachineRegistry
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
 from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
-from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
+from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes, wait_for_event
 from tdopf.filesystem.durability import remove_durably, write_durably
 from tdopf.filesystem.volatile_record import VolatileRecord
 
@@ -49,9 +53,10 @@ logger = logging.getLogger(__name__)
 
 _RECONCILE_INTERVAL_SECONDS = 1.0
 _CONFIG_PULL_INTERVAL_SECONDS = 15.0
+_MACHINE_EXCHANGE_INTERVAL_SECONDS = 2.0
+_MIN_REGISTRATION_DELAY_SECONDS = 0.05
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
 _MIN_REPLICA_BYTES = 128 << 20  # etcd preallocates this much.
-_IDENTITY_ATTEMPT_COUNT, _IDENTITY_RETRY_SECONDS = 50, 0.05
 # An earlier release calls these without the vote and the checks that protect a majority's data.
 _UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
 
@@ -66,7 +71,10 @@ class Supervisor:
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
         self._etcd_members = EtcdMembers(context, self._host_name)
-        self._identity = HostIdentity(context, self._host_name)
+        self._registry = MachineRegistry(context, self._host_name)
+        self._voter = ConfigVoter(context)
+        self._config_conflict = (0, "")  # A revision with two contents, and its description.
+        self._has_new_config = asyncio.Event()
         self._stopped_names: frozenset[str] = frozenset()
         self._reconciled: tuple[ClusterConfig, dict[str, str]] | None = None
         self._reconcile_lock = asyncio.Lock()
@@ -79,7 +87,7 @@ class Supervisor:
             write_durably(self._directory.token_replacement_path)  # This host was rebuilt after the others.
         self._directory.reserve_config_space()
         # A host that was replaced while it was down must not start the nodes that have moved.
-        await adopt_newest_config(self._context)
+        await asyncio.gather(adopt_newest_config(self._context), self._exchange_first_states())
         await confirm_upgrade(self._context, self._host_name)
         host = next((other for other in self._context.config.hosts if other.name == host.name), host)
         address = Address(host.listen_host or host.hostname, host.port)
@@ -99,8 +107,9 @@ class Supervisor:
                 tasks.create_task(
                     _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
                 )
-                for check_address in (self._identity.check_address, self._identity.check_address_from_peers):
-                    tasks.create_task(_run_periodically(check_address, _RECONCILE_INTERVAL_SECONDS))
+                tasks.create_task(self._keep_registered())
+                tasks.create_task(_run_periodically(self._reset_after_retirement, _MIN_REGISTRATION_DELAY_SECONDS))
+                tasks.create_task(watch_vm_generation(lambda: self._registry.retire_machine("it was rolled back")))
                 tasks.create_task(_run_periodically(self._remove_obsolete_token_record, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
         finally:
@@ -120,8 +129,10 @@ class Supervisor:
             RECORD_UPGRADE: self._directory.raise_common_format_version,
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
+            messages.GET_CONFIG_DIGEST: lambda _: compute_config_digest(self._context.config),
+            messages.TRUST_MACHINE: self._trust_machine,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
-            messages.REQUEST_VOTE: lambda request: cast_vote(self._directory, request),
+            messages.REQUEST_VOTE: self._voter.cast_vote,
             messages.CHECK_MOVE_TARGET: self._check_move_target,
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
             messages.GET_CERTIFICATE: lambda _: self._directory.certificate_path.read_bytes(),
@@ -131,12 +142,14 @@ class Supervisor:
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
-            **self._identity.get_handlers(),
+            **self._registry.get_handlers(),
         }
 
     def _list_states(self) -> list[ProcessState]:
-        problems = self._get_token_problems()
-        return [replace(state, problem=state.problem or problems.get(name, "")) for name, state in self._states.items()]
+        revision, conflict = self._config_conflict
+        problems = dict.fromkeys(self._states, conflict if revision == self._context.config.revision else "")
+        problems |= self._get_token_problems()
+        return [replace(state, problem=state.problem or problems[name]) for name, state in self._states.items()]
 
     def _get_token_problems(self) -> dict[str, str]:
         is_pending = self._directory.has_token_replacement_record()
@@ -202,12 +215,14 @@ class Supervisor:
             stop_reasons |= {
                 name: text for name, text in self._get_token_problems().items() if name not in running_names
             }
-            if is_replaced := self._identity.consume_conflict():
-                stop_reasons = {
-                    node.name: self._describe_identity_problem(node) for node in config.get_host_nodes(self._host_name)
-                }
-            if self._reconciled == (config, stop_reasons):
+            for node in config.get_host_nodes(self._host_name):
+                if node.name not in stop_reasons and (problem := self._registry.find_problem(node)):
+                    stop_reasons[node.name] = problem
+            needs_reset = self._registry.needs_reset.is_set()
+            if self._reconciled == (config, stop_reasons) and not needs_reset:
                 return
+            if self._reconciled and self._reconciled[0] != config:
+                self._has_new_config.set()
             # Any change to a node other than ``draining`` or ``failure_domain`` restarts it.
             assigned = [
                 replace(node, draining=False, failure_domain=node.host)
@@ -217,15 +232,17 @@ class Supervisor:
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
             self._remove_marks_of_moved_nodes(config)
             self._states = {node.name: self._get_state(node.name) for node in assigned}
-            # A successor may acknowledge writes that this machine's log and marks lack.
-            self._etcd_members.drop_evidence_except([] if is_replaced else assigned)
-            if is_replaced:
+            # Another machine, or this one before a rollback, may have acknowledged writes that the log and marks lack.
+            self._etcd_members.drop_evidence_except([] if needs_reset else assigned)
+            if needs_reset:
                 for node in assigned:
                     VolatileRecord(self._get_marks_path(node)).remove_checksums()
+                self._registry.needs_reset.clear()
             for name in stop_reasons.keys() & self._states.keys():
                 self._states[name].record_problem(stop_reasons[name])
             for node in enabled:
                 if node not in self._tasks:
+                    self._states[node.name].problem = ""
                     self._tasks[node] = asyncio.create_task(self._keep_running(node, self._states[node.name]))
             self._reconciled = (config, stop_reasons)
 
@@ -240,58 +257,77 @@ class Supervisor:
 
     async def _keep_running(self, node: NodeConfig, state: ProcessState) -> None:
         backoff = RestartBackoff()
-        state.problem = ""
         while True:
             try:
-                if node.role in REPLICA_ROLES:
-                    await self._check_host_identity(node)
                 if node.role is Role.ETCD:
-                    await self._etcd_members.run_member(node, state, partial(self._check_for_successor, node))
+                    await self._etcd_members.run_member(node, state)
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))
             except Exception as error:
                 state.record_failure(f"cannot start: {error}")
             await backoff.wait()
 
-    async def _check_host_identity(self, node: NodeConfig) -> None:
-        """Raise on a host's former machine, whose replica would vote beside its successor's, or evict it."""
-        if node.role is Role.ETCD:  # A storage node's start must not wait for a host that does not answer.
-            await self._identity.check_address_from_peers()
-        for _ in range(_IDENTITY_ATTEMPT_COUNT):
-            if await self._identity.check_address() and not self._identity.is_replaced:
-                return
-            await asyncio.sleep(_IDENTITY_RETRY_SECONDS)
-        raise messages.ClusterError(self._describe_identity_problem(node))
+    async def _exchange_first_states(self) -> None:
+        with suppress(OSError):  # The periodic exchange reports a failed disk.
+            await self._registry.exchange_states()
 
-    async def _check_for_successor(self, node: NodeConfig) -> None:
-        await self._identity.check_address_from_peers()
-        if self._identity.is_replaced:
-            raise messages.ClusterError(self._describe_identity_problem(node))
+    async def _keep_registered(self) -> None:
+        """Exchange the machines' states: at short intervals at first, while the registration or the vote lags."""
+        delay_seconds = _MIN_REGISTRATION_DELAY_SECONDS
+        while True:
+            try:
+                await self._registry.exchange_states()
+                await self._registry.register_machine()
+                is_complete = await self._voter.catch_up() and self._registry.is_complete
+                await self._reconcile_nodes()
+            except Exception:
+                logger.exception("cannot register this machine")
+                is_complete = False
+            delay_seconds = min(1.25 * delay_seconds, _MACHINE_EXCHANGE_INTERVAL_SECONDS)
+            await wait_for_event(
+                self._has_new_config, _MACHINE_EXCHANGE_INTERVAL_SECONDS if is_complete else delay_seconds
+            )
+            if is_complete or self._has_new_config.is_set():
+                delay_seconds = _MIN_REGISTRATION_DELAY_SECONDS
+            self._has_new_config.clear()
 
-    def _describe_identity_problem(self, node: NodeConfig) -> str:
-        problem = (
-            f"this supervisor does not answer at {self._context.config.get_host(self._host_name).address} for every "
-            "host: restart it if the host's address has changed; otherwise another machine has replaced this one"
-        )
-        if is_certificate_issued_for(self._directory, node.hostname):
-            return problem
-        return f"{self._directory.certificate_path} is not valid for {node.hostname}, and {problem}"
+    async def _reset_after_retirement(self) -> None:
+        await self._registry.needs_reset.wait()
+        await self._reconcile_nodes()
+
+    async def _trust_machine(self, accepts_data_loss: bool) -> None:
+        await self._reconcile_nodes()
+        self._registry.force_registration(accepts_data_loss)
+        self._voter.trust_vote(accepts_data_loss)
+        await self._reconcile_nodes()
+        # The caller's survey would count a member as absent until its executable has been found.
+        for name in [node.name for node in self._tasks if node.role is Role.ETCD]:
+            while not (self._etcd_members.is_enabled(name) or self._get_state(name).problem) and name in self._states:
+                await asyncio.sleep(_MIN_REGISTRATION_DELAY_SECONDS)
 
     def _get_fork_client(self, role: Role) -> ForkClient:
         return next(client for roles, client in self._fork_clients.items() if role in roles)
 
     async def _run_study_coordinators(self) -> None:
-        async def wait_for_replacement() -> None:
-            while not self._identity.is_replaced:
+        async def wait_for_retirement() -> None:
+            while not self._registry.find_problem():
                 await asyncio.sleep(_RECONCILE_INTERVAL_SECONDS)
 
         fork_client = self._get_fork_client(Role.COORDINATOR)
         await run_until_first_completes(
-            wait_for_replacement(), run_study_coordinators(self._context, self._host_name, fork_client)
+            wait_for_retirement(), run_study_coordinators(self._context, self._host_name, fork_client)
         )
 
     async def _refresh_config(self) -> None:
         await adopt_newest_config(self._context)
+        revision = self._context.config.revision
+        if names := await list_conflicting_hosts(self._context):
+            conflict = (
+                f"revision {revision} of the configuration differs between hosts {self._host_name} and "
+                f"{', '.join(names)}: run `tdopf cluster apply` with the correct cluster.toml"
+            )
+            logger.error(conflict)
+        self._config_conflict = (revision, conflict if names else "")
         await finish_interrupted_change(self._context)
 
     async def _confirm_upgrade(self) -> None:

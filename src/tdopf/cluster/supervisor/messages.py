@@ -1,10 +1,12 @@
 """The RPC methods of a supervisor, and the events of its fork server."""
 
 from types import NoneType
+from typing import NamedTuple
 
 import msgspec
 
 from tdopf.cluster.config.directory import Tokens
+from tdopf.cluster.config.machines import MachineView
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig
 from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.transport.method import Method
@@ -20,6 +22,7 @@ class VoteRequest(msgspec.Struct, frozen=True):
     predecessor: ClusterConfig
     ballot: int
     proposal: ClusterConfig | None = None  # None asks for a promise to accept no lower ballot.
+    accepts_data_loss: bool = False  # A voter that has not caught up votes too.
 
 
 class Vote(msgspec.Struct, frozen=True):
@@ -30,6 +33,22 @@ class Vote(msgspec.Struct, frozen=True):
     accepted_ballot: int = 0
     accepted: ClusterConfig | None = None
     is_granted: bool = False  # In a reply: whether the request was granted.
+    abstains: bool = False  # In a reply: the voter has not caught up.
+    machine: MachineView = MachineView()  # In a reply.
+
+
+class MachineState(NamedTuple):
+    """Increases throughout the life of a host, unless a machine is replaced or rolled back."""
+
+    generation: int
+    start_time_ns: int  # Of the supervisor.
+    exchange_count: int  # Since that start.
+
+
+class MachineReply(msgspec.Struct, frozen=True):
+    states: dict[str, MachineState]  # By host name.
+    machine: MachineView
+    is_registered: bool
 
 
 class InstanceId(msgspec.Struct, frozen=True):
@@ -58,10 +77,14 @@ GET_PROCESSES = Method("supervisor.get_processes", NoneType, list[ProcessState])
 # Both take a node name. A stopped node stays down until it is started or its supervisor restarts.
 STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
+EXCHANGE_MACHINES = Method("supervisor.exchange_machines", dict[str, MachineState], MachineReply)
+# Lets the machine and its vote count without the other hosts. Takes whether the operator accepts a loss of data.
+TRUST_MACHINE = Method("supervisor.trust_machine", bool, NoneType)
 GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, InstanceId)
 # Returns the supervisor that the callee reaches at the address of the requester's host, if any.
 PROBE_HOST = Method("supervisor.probe_host", HostProbeRequest, list[InstanceId])
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
+GET_CONFIG_DIGEST = Method("supervisor.get_config_digest", NoneType, tuple[int, str])  # With the revision.
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
 GET_CERTIFICATE = Method("supervisor.get_certificate", NoneType, bytes)  # The host's host.pem.

@@ -41,7 +41,14 @@ from tdopf.cluster.supervisor.config_exchange import (
 )
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid
 from tdopf.cluster.supervisor.host_certificates import update_host_certificates
-from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
+from tdopf.cluster.supervisor.messages import (
+    GET_CONFIG_REVISION,
+    GET_FILE_TOKENS,
+    START_NODE,
+    STOP_NODE,
+    TRUST_MACHINE,
+    ClusterError,
+)
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready, wait_until_ready_or_blocked
 from tdopf.cluster.supervisor.token_evidence import list_outdated_scopes, read_newest_generations
@@ -53,6 +60,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_RECOVERY_COUNT = 3
 _COMMAND_TIMEOUT_SECONDS = 30.0
+_TRUST_TIMEOUT_SECONDS = 5.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
 _STORAGE_TIMEOUT_SECONDS = 30.0
@@ -73,14 +81,19 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
     or do not contradict ``keeps_tokens``. A repetition completes a replacement that was interrupted.
     """
     await synchronize_config(context)
+    addresses, accepts_data_loss = (
+        [host.address for host in context.config.hosts],
+        assurance is Assurance.LOSS_IS_ACCEPTED,
+    )
+    await context.rpc.gather_replies(addresses, TRUST_MACHINE, accepts_data_loss, _TRUST_TIMEOUT_SECONDS)
     survey = await survey_members(context.config, context.rpc)
-    needs_evidence = assurance is Assurance.LOSS_IS_ACCEPTED and not keeps_tokens
+    needs_evidence = accepts_data_loss and not keeps_tokens
     required_generations = dict.fromkeys(Tokens.__struct_fields__, math.inf)
     if needs_recovery := survey.needs_recovery(is_election_overdue=True):
         try:
             survey.check_feasibility(assurance)
             has_log = any(probe.disk.has_entries for probe in survey.probes.values())
-            if assurance is Assurance.LOSS_IS_ACCEPTED:
+            if accepts_data_loss:
                 if has_log:
                     await _synchronize_storage_groups(context)
                 await announce_upgrade(context)
