@@ -29,10 +29,10 @@ _CATCH_UP_BALLOT_INCREMENT = 1 << 20
 
 def read_vote(directory: ClusterDirectory) -> Vote:
     """Return the host's vote on the successor of its configuration. A promise holds for later revisions too."""
-    revision, vote = directory.get_config(max_age_seconds=0.0).revision, Vote(0)
+    revision, vote = directory.get_config(max_age_seconds=0.0).revision, Vote(0, abstains=True)
     with suppress(ValueError, ValidationError):  # A damaged file counts as a lost one.
         vote = convert(json.loads(_read_vote_file(directory)), Vote)
-    return vote if vote.revision >= revision else Vote(revision, vote.promised_ballot)
+    return vote if vote.revision >= revision else Vote(revision, vote.promised_ballot, abstains=vote.abstains)
 
 
 class ConfigVoter:
@@ -93,8 +93,9 @@ class ConfigVoter:
 
     def trust_vote(self, accepts_data_loss: bool) -> None:
         """End an abstention, on the operator's statement that the file is no old copy, or that a loss is accepted."""
-        if not self.is_current() and (accepts_data_loss or _read_vote_file(self._directory)):
-            self._write_vote(read_vote(self._directory), is_current=True)
+        vote = read_vote(self._directory)
+        if not self.is_current() and (accepts_data_loss or not vote.abstains):
+            self._write_vote(replace(vote, abstains=False), is_current=True)
 
     async def _fetch_votes(self, config: ClusterConfig, ballot: int) -> list[Vote] | None:
         """Return the other voters' states, if they include one of every majority and none has a later revision."""

@@ -98,7 +98,8 @@ class MachineRegistry:
     async def exchange_states(self) -> None:
         """Tell the hosts of the voters and of this host's replica sets every known machine, and learn theirs."""
         self._merge_states({})
-        self._exchange_count += 1
+        # A machine that was rolled back and is cut off must not count past the state that the others know.
+        self._exchange_count += bool(self._replies)
         generation, config = self._store.record.generation, self._context.config
         host_names = {*list_voter_hosts(config)}.union(*self._list_replica_sets().values())
         replies = await self._call_hosts(host_names, EXCHANGE_MACHINES, self._list_states(), PROBE_TIMEOUT_SECONDS)

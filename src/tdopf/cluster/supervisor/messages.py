@@ -33,7 +33,7 @@ class Vote(msgspec.Struct, frozen=True):
     accepted_ballot: int = 0
     accepted: ClusterConfig | None = None
     is_granted: bool = False  # In a reply: whether the request was granted.
-    abstains: bool = False  # In a reply: the voter has not caught up.
+    abstains: bool = False  # The voter has not caught up. In its file: an earlier file was lost.
     machine: MachineView = MachineView()  # In a reply.
 
 
