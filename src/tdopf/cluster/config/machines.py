@@ -17,6 +17,8 @@ from tdopf.filesystem.durability import create_directory, write_durably
 
 Key = TypeVar("Key")
 
+# Of a machine that ran its host under directory version 4 or earlier, until the other hosts have reached it.
+UPGRADED_GENERATION = 1
 UNTAGGED = 0  # The tag of an etcd voter that founded the cluster, or that directory version 4 or earlier added.
 
 

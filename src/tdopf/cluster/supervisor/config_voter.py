@@ -12,7 +12,7 @@ from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.machines import intersects_every_majority, list_voter_hosts
+from tdopf.cluster.config.machines import UPGRADED_GENERATION, intersects_every_majority, list_voter_hosts
 from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import adopt_config, adopt_newest_config, validate_successor
@@ -94,7 +94,9 @@ class ConfigVoter:
     def trust_vote(self, accepts_data_loss: bool) -> None:
         """End an abstention, on the operator's statement that the file is no old copy, or that a loss is accepted."""
         vote = read_vote(self._directory)
-        if not self.is_current() and (accepts_data_loss or not vote.abstains):
+        # Directory version 4 wrote no file before the first vote.
+        is_lost = vote.abstains and self._directory.machine.record.generation != UPGRADED_GENERATION
+        if not self.is_current() and (accepts_data_loss or not is_lost):
             self._write_vote(replace(vote, abstains=False), is_current=True)
 
     async def _fetch_votes(self, config: ClusterConfig, ballot: int) -> list[Vote] | None:

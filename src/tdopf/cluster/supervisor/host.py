@@ -296,6 +296,7 @@ class Supervisor:
         await self._reconcile_nodes()
 
     async def _trust_machine(self, accepts_data_loss: bool) -> None:
+        self._directory.get_config(max_age_seconds=0.0)  # The caller may just have moved a node here.
         await self._reconcile_nodes()
         self._registry.force_registration(accepts_data_loss)
         self._voter.trust_vote(accepts_data_loss)

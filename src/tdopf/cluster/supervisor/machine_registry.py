@@ -17,6 +17,7 @@ from msgspec.structs import asdict, replace
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.machines import (
     UNTAGGED,
+    UPGRADED_GENERATION,
     MachineRecord,
     intersects_every_majority,
     list_voter_hosts,
@@ -42,8 +43,6 @@ from tdopf.filesystem.origin import is_copied_directory, mark_as_original
 
 logger = logging.getLogger(__name__)
 
-# Of a machine that ran its host under directory version 4 or earlier, until the other hosts have reached it.
-_UPGRADED_GENERATION = 1
 _GENERATION_SPREAD = 1 << 24  # Separates two machines that choose a generation at once.
 _CALLBACK_TIMEOUT_SECONDS = CONNECT_TIMEOUT_SECONDS + PROBE_TIMEOUT_SECONDS  # It includes a name lookup.
 
@@ -68,7 +67,7 @@ class MachineRegistry:
     def is_complete(self) -> bool:
         record = self._store.record
         is_admitted = record.admitted_nodes >= self._list_replica_sets().keys()
-        return record.is_registered and is_admitted and record.generation > _UPGRADED_GENERATION
+        return record.is_registered and is_admitted and record.generation > UPGRADED_GENERATION
 
     def get_handlers(self) -> Handlers:
         return {
@@ -109,7 +108,7 @@ class MachineRegistry:
 
     async def register_machine(self) -> None:
         """Take each further step of the registration that the answering hosts permit."""
-        if self._store.record.generation <= _UPGRADED_GENERATION:
+        if self._store.record.generation <= UPGRADED_GENERATION:
             if not await self._is_reached_at_address() or self.needs_reset.is_set():
                 return
             self._choose_generation()
@@ -135,7 +134,7 @@ class MachineRegistry:
         elif not directory.have_hosts_reached(5) and _has_original_replicas(directory):
             nodes = frozenset(self._list_replica_sets())
             record = MachineRecord(
-                generation=_UPGRADED_GENERATION, is_registered=True, admitted_nodes=nodes, voter_tag=UNTAGGED
+                generation=UPGRADED_GENERATION, is_registered=True, admitted_nodes=nodes, voter_tag=UNTAGGED
             )
         start_time_ns = max(time.time_ns(), record.start_time_ns + 1)
         self._replace_record(

@@ -172,9 +172,13 @@ async def remove_host(context: ClusterContext, host_name: str) -> list[str]:
 async def move_node(
     context: ClusterContext, node_name: str, host_name: str, *, accepts_data_loss: bool = False
 ) -> list[str]:
-    return await update_config(
+    unreached_hosts = await update_config(
         context, lambda config: layout.move_node(config, node_name, host_name), accepts_data_loss=accepts_data_loss
     )
+    if accepts_data_loss:  # The lost hosts cannot register the new host's machine.
+        address = context.config.get_host(host_name).address
+        await context.rpc.gather_replies([address], TRUST_MACHINE, True, _TRUST_TIMEOUT_SECONDS)
+    return unreached_hosts
 
 
 async def add_storage_group(
