@@ -13,6 +13,7 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import MAX_WRITE_BYTES, StorageUnavailableError
 from tdopf.cluster.supervisor import operations
+from tdopf.cluster.supervisor.messages import TRUST_MACHINE
 from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
 
@@ -77,6 +78,8 @@ def test_successor_is_not_ready_before_its_peers_know_of_the_move(cluster, pause
     pause_supervisor("b")
     for name in "cd":
         cluster.get_host(name).directory.write_config(config)
+    # Host b cannot register the machine for this group either, which would keep the node from starting at all.
+    cluster.run(lambda context: context.rpc.call(config.get_host("d").address, TRUST_MACHINE, True, timeout=60))
     wait_until(cluster.get_host("d").get_blob_copy("storage-0", ref).exists)
     wait_until(lambda: "repair pass finished" in cluster.get_host("d").read_log("storage-0"))
     wait_until(lambda: (status := get_status()) and status.details["is_copying"])

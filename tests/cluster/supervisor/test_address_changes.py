@@ -45,12 +45,16 @@ def test_new_address_is_refused_without_the_authoritys_key(tmp_path):
         assert cluster.get_host("b").config == cluster.config
 
 
-def test_supervisor_that_does_not_answer_at_the_new_address_runs_no_etcd_member(tmp_path):
+def test_successor_at_a_new_address_retires_the_machine_that_still_runs_the_host(tmp_path):
     with start_deployment(tmp_path, "abc", workers_per_host=0, roles=INFRASTRUCTURE_ROLES) as cluster:
+        former, successor = cluster.get_host("c"), cluster.get_host("successor")
+        for name in ("etcd-2", "storage-2"):  # Unlike another machine, this one could bind the new address.
+            cluster.stop_node(name)
         change_address(cluster, "c")
-        host, refusal = cluster.get_host("c"), "does not answer at"
-        wait_until(lambda: any(text in host.read_log("supervisor") for text in (refusal, "has a new identity")))
-        assert refusal in host.read_log("supervisor")
+        shutil.copytree(former.path, successor.path, ignore=shutil.ignore_patterns("nodes", "logs", "*.tmp", "clock*"))
+        cluster.start_host("successor")
+        cluster.wait_until_ready()
+        wait_until(lambda: "this machine is retired" in former.read_log("supervisor"))
 
 
 @pytest.mark.parametrize("resolves_to_itself", [False, True])

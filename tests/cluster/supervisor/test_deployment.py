@@ -97,7 +97,7 @@ async def test_returning_host_does_not_run_the_etcd_member_of_a_successor_with_i
         for process in former_processes:
             process.resume()
         await context.rpc.call(former_address, ADOPT_CONFIG, context.config, timeout=60)
-        wait_until(lambda: "is not valid for" in RunningCluster(former_path).read_log("supervisor"))
+        wait_until(lambda: "this machine is retired" in RunningCluster(former_path).read_log("supervisor"))
         assert cluster.get_pid("etcd-0") == pid
     finally:
         successor.destroy()

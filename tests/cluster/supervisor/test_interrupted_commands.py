@@ -39,7 +39,8 @@ async def test_interrupted_addition_of_a_host_can_be_repeated(context, monkeypat
 async def test_accepted_move_to_a_lost_host_blocks_no_later_change(context):
     await operations.add_host(context, create_loopback_host("d"), 0)
     config = context.config
-    request = VoteRequest(config, 7, replace(layout.move_node(config, "storage-0", "d"), revision=config.revision + 1))
+    proposal = replace(layout.move_node(config, "storage-0", "d"), revision=config.revision + 1)
+    request = VoteRequest(config, 1 << 40, proposal)
     for name in "abc":
         await context.rpc.call(config.get_host(name).address, REQUEST_VOTE, request, timeout=60)
     with suppress(ClusterError):  # This one completes the move instead, unless a supervisor has.

@@ -16,7 +16,6 @@ import pytest
 
 from testbed.deployment import start_deployment
 from testbed.network import create_network
-from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
 
@@ -71,9 +70,7 @@ def test_members_keep_running_without_the_first_name_server(tmp_path):
         assert not executor.submit(list_stopped_pids, tmp_path).result()
 
 
-@pytest.mark.parametrize(
-    "lookup_seconds", [2, pytest.param(6, marks=mark_known_failure("a connection's timeout includes its name lookup"))]
-)
+@pytest.mark.parametrize("lookup_seconds", [2, 6])
 def test_storage_node_restarts_without_the_first_name_server(tmp_path, lookup_seconds):
     def check_restart(cluster):
         os.kill(cluster.storage_pid, 9)
