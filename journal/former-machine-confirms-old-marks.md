@@ -11,8 +11,8 @@ and c's former machine regained the address. etcd stayed blocked, but a read wit
 
 **Cost.** After a conflict, that storage node counts for reads without a quorum only once it has caught up beside one.
 
-**Open.** A former machine that was stopped without a reboot, or cut off, never detects its successor. If b has not seen the successor either, both have exactly
-the state that they would have after a restart of `tdopf node` with a down. Refusing that state would end reads of saved results from a restarted majority,
-which are promised. A reboot of the former machine clears the checksum.
+**Second gap.** A former machine that was stopped without a reboot, or cut off, never detected its successor. If b had not seen the successor either, both had exactly
+the state that they would have after a restart of `tdopf node` with a down. A successor now [counts only once b knows it](machine-identity.md), and b's reply
+makes the reader discard the former machine's.
 
-**Test.** `test_former_machine_that_regains_the_address_confirms_no_outdated_marks` in `tests/cluster/supervisor/test_former_machine.py`. Its second case is a strict `xfail`.
+**Test.** `test_former_machine_that_regains_the_address_confirms_no_outdated_marks` in `tests/cluster/supervisor/test_former_machine.py`.

@@ -34,9 +34,8 @@ The lease was not exclusive either. Each machine counted itself, so the majoriti
   would give up an intact vote. The former machine would still need consent, or it would take the new identity at its next start.
 - etcd's check of a peer's source address against its certificate: it fails behind NAT.
 
-**Open.** A former machine [votes until a probe reaches its successor](../docs/etcd-safety.md#not-covered). Two strict `xfail` tests assert that it stops.
-
-**Cost.** Each member's host opens one TLS connection a second for each replica host. While a host does not answer, a supervisor enables its etcd member up to 3 s later.
+**Replaced.** With the probes, a former machine still voted until one reached its successor, and each member's host opened one TLS connection a second for each
+replica host. [Machine identities](machine-identity.md) replace them. They combine the first two rejected options: only a new machine registers, and only it gets a new etcd identity.
 
 **Tests.** `tests/cluster/supervisor/test_former_machine.py`, `test_name_server_failure.py`, `test_recovery_with_one_way_cut.py`,
-`test_identity_probe.py`, `test_address_changes.py`, and the last in `tests/cluster/runtime/test_clock_faults.py`.
+`test_address_changes.py`, and the last in `tests/cluster/runtime/test_clock_faults.py`.

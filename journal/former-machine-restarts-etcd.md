@@ -11,11 +11,11 @@ a successor only before the first start, and periodically. If the successor stop
 Reading that code showed a second gap. Nodes are reconciled once a second, so a conflict that a later probe cleared within that second stopped nothing.
 
 **Fix.** After a failure, the gate asks the other hosts before it starts etcd again. A conflict is kept until a reconciliation has consumed it.
-A member that a signal ended resumes without that request, as after a pause; [that window](former-machine-keeps-running.md) is still open.
+A member that a signal ended resumes without that request, as after a pause; [machine identities](machine-identity.md) have since closed that window, and replaced the request.
 
 The test took any absence of the process for the supervisor's decision. It now waits for that decision, and then asserts the absence.
 
 **Cost.** While a host does not answer, a restart after a failure takes up to 3 s longer.
 
-**Tests.** `test_member_of_a_former_machine_is_not_restarted_after_a_failure` in `tests/cluster/supervisor/test_former_machine.py` failed in 6 of 6 runs
-without the fix and passed in 18 of 18 with it. `test_identity_probe.py` covers the second gap.
+**Tests.** The test for this fix failed in 6 of 6 runs without it and passed in 18 of 18 with it. Its successor is
+`test_member_of_a_former_machine_does_not_take_its_successors_identity_after_a_failure` in `tests/cluster/supervisor/test_former_machine.py`.
