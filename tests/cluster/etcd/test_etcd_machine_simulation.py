@@ -39,7 +39,7 @@ class Machine:
 
     @property
     def view(self):
-        return MachineView(self.host_name, self.generation, self.known_generations)
+        return MachineView(self.generation, self.known_generations)
 
 
 class Simulation:
@@ -120,9 +120,9 @@ class Simulation:
         for peer in peers:
             known = peer.known_generations
             known[machine.host_name] = max(known.get(machine.host_name, 0), machine.generation)
-        retired = select_retired({each: each.view for each in (machine, *peers)})
-        names = {peer.host_name for peer in peers if peer.is_admitted and peer not in retired}
-        if machine not in retired and intersects_every_majority(self.host_names, machine.host_name, names):
+        retired = select_retired({each.host_name: each.view for each in (machine, *peers)})
+        names = {peer.host_name for peer in peers if peer.is_admitted and peer.host_name not in retired}
+        if machine.host_name not in retired and intersects_every_majority(self.host_names, machine.host_name, names):
             machine.is_admitted = True
 
     def restart(self, machine):
@@ -191,10 +191,15 @@ def test_simulation_finds_the_loss_that_a_shared_voter_causes(rule):
 def test_every_majority_discards_a_former_machine_once_its_successor_is_admitted(host_count):
     names = [str(index) for index in range(host_count)]
     for aware_names in itertools.chain(*(itertools.combinations(names[1:], count) for count in range(host_count))):
-        views = {name: MachineView(name, 1, {"0": 2} if name in aware_names else {}) for name in names}
+        views = {name: MachineView(1, {"0": 2} if name in aware_names else {}) for name in names}
         majorities = [each for each in itertools.combinations(names, compute_majority(host_count)) if "0" in each]
         is_discarded = all(select_retired({name: views[name] for name in each}) == {"0"} for each in majorities)
         assert intersects_every_majority(names, "0", set(aware_names)) == is_discarded
+
+
+def test_machine_of_an_earlier_release_counts_until_its_host_has_a_registered_one():
+    assert select_retired({"a": MachineView(5, {"a": 5}), "c": MachineView()}) == set()
+    assert select_retired({"a": MachineView(5, {"a": 5, "c": 7}), "c": MachineView()}) == {"c"}
 
 
 def test_recovery_that_needs_the_log_of_a_predecessors_voter_waits_for_the_operator():

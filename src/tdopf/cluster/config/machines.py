@@ -4,7 +4,7 @@ A machine's identity is its *generation*, a number above that of every earlier m
 *retired* once a higher generation of its host is known.
 """
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,11 +23,10 @@ UNTAGGED = 0  # The tag of an etcd voter that founded the cluster, or that direc
 
 
 class MachineView(msgspec.Struct, frozen=True):
-    """Accompanies each reply that counts for a majority. Directory version 4 and earlier send the defaults."""
+    """Accompanies each reply that counts for a majority. Directory version 4 and earlier have the default."""
 
-    host_name: str = ""
     generation: int = 0
-    known_generations: dict[str, int] = {}  # By host name.
+    known_generations: dict[str, int] = {}  # Of the machines of the same replica set, by the caller's name for each.
 
 
 class MachineRecord(msgspec.Struct, frozen=True):
@@ -65,18 +64,19 @@ class MachineStore:
             write_durably(self._path, msgspec.json.encode(record))
             self.record = record
 
-    def get_view(self, host_names: Iterable[str]) -> MachineView:
+    def get_view(self, host_names: Mapping[str, str]) -> MachineView:
+        """``host_names`` has the host of each replica, by the caller's name for it."""
         known = self.record.known_generations
-        generations = {name: known[name] for name in host_names if name in known}
-        return MachineView(self.record.host_name, self.record.generation, generations)
+        generations = {replica: known[name] for replica, name in host_names.items() if name in known}
+        return MachineView(self.record.generation, generations)
 
 
 def select_retired(views: Mapping[Key, MachineView]) -> set[Key]:
-    """Return the keys of the machines for whose host any of ``views`` knows a higher generation."""
+    """Return the replicas for whose host any of ``views`` knows a higher generation. ``str`` of a key is its name."""
     return {
         key
         for key, view in views.items()
-        if any(other.known_generations.get(view.host_name, 0) > view.generation for other in views.values())
+        if any(other.known_generations.get(str(key), 0) > view.generation for other in views.values())
     }
 
 

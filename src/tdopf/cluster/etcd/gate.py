@@ -75,7 +75,7 @@ class EtcdGate:
         is_starting = member.is_starting or (is_running and self._state.pid is None)
         activity = MemberActivity(is_running, is_serving, is_starting)
         peer_urls = get_peer_urls(self._context.config)
-        machine = member.machine.get_view(peer.host for peer in member.get_peers())
+        machine = member.machine.get_view({peer.name: peer.host for peer in member.get_peers()})
         return MemberProbe(activity, member.describe_disk(), self._is_waiting, peer_urls, member.is_joining, machine)
 
     async def read_entry_digests(self, request: EntryRequest) -> list[EntryDigest]:

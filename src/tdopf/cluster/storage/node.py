@@ -122,7 +122,7 @@ class StorageNode:
     def _locate_blobs(self, refs: list[BlobRef], directory: ClusterDirectory, group: int) -> messages.LocateReply:
         config = directory.get_config(max_age_seconds=0.0)
         directory.machine.load_record()
-        machine = directory.machine.get_view(node.host for node in config.storage_groups[group])
+        machine = directory.machine.get_view({str(node.address): node.host for node in config.storage_groups[group]})
         held_indices = [index for index, ref in enumerate(refs) if self._store.has_blob(ref)]
         replicas = tuple(config.get_storage_addresses(group))
         return messages.LocateReply(held_indices, len(config.storage_groups), config.revision, replicas, machine)

@@ -69,7 +69,7 @@ class ConfigVoter:
             if request.proposal and not abstains:
                 vote = replace(vote, accepted_ballot=request.ballot, accepted=request.proposal)
             self._write_vote(vote, is_current=is_current)
-        machine = directory.machine.get_view(list_voter_hosts(request.predecessor))
+        machine = directory.machine.get_view({name: name for name in list_voter_hosts(request.predecessor)})
         return replace(vote, is_granted=is_valid and not abstains, abstains=abstains, machine=machine)
 
     async def catch_up(self) -> bool:

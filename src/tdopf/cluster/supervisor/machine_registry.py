@@ -21,7 +21,6 @@ from tdopf.cluster.config.machines import (
     MachineRecord,
     intersects_every_majority,
     list_voter_hosts,
-    select_retired,
 )
 from tdopf.cluster.config.schema import Address, NodeConfig, Role, compute_majority
 from tdopf.cluster.runtime.context import ClusterContext
@@ -179,7 +178,9 @@ class MachineRegistry:
 
     def _answer_exchange(self, states: dict[str, MachineState]) -> MachineReply:
         self._merge_states(states)
-        return MachineReply(self._list_states(), self._store.get_view(self._states), self._store.record.is_registered)
+        return MachineReply(
+            self._list_states(), self._store.record.generation if self._store.record.is_registered else 0
+        )
 
     def _choose_generation(self) -> None:
         # The time orders two machines if every host that knew the first one has been rebuilt.
@@ -199,12 +200,10 @@ class MachineRegistry:
             self._is_replaced = False
 
     def _is_known_to(self, replica_hosts: list[str]) -> bool:
-        """An unregistered peer may have a former machine that is not told, so it counts only if all hosts answer."""
-        names = set(self._replies)
+        """Another machine of a retired or unregistered peer's host is not told, so it counts only if all answer."""
+        names, known = set(self._replies), self._store.record.known_generations
         if not names >= set(replica_hosts) - {self._host_name}:
-            replies = {name: reply for name, reply in self._replies.items() if reply}
-            names -= select_retired({name: reply.machine for name, reply in replies.items()})
-            names -= {name for name, reply in replies.items() if not reply.is_registered}
+            names -= {name for name, each in self._replies.items() if each and each.generation < known.get(name, 1)}
         return intersects_every_majority(replica_hosts, self._host_name, names)
 
     async def _is_reached_at_address(self) -> bool:

@@ -47,8 +47,7 @@ class MachineState(NamedTuple):
 
 class MachineReply(msgspec.Struct, frozen=True):
     states: dict[str, MachineState]  # By host name.
-    machine: MachineView
-    is_registered: bool
+    generation: int  # Of the answering machine; 0 until it is registered.
 
 
 class InstanceId(msgspec.Struct, frozen=True):
