@@ -52,8 +52,6 @@ state that a pause would leave, after which they must serve. An image that runs 
 - A new machine's storage node waits for the registration. Beside a dead host of three it needs `cluster resume`, as etcd already did.
 - Between the removal of the former voter and the addition, a cluster of three has two voters, as during a move.
 
-RESULTS
-
 ## Tests
 
 `test_former_machine.py` (network namespaces) and `test_machine_registry.py` (scripted) in `tests/cluster/supervisor/`.
