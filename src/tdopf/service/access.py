@@ -173,6 +173,18 @@ class AccessControl:
         await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
         await asyncio.sleep(max(_PROPAGATION_SECONDS - overlap_seconds, 0.0))
 
+    async def store_missing_rotations(self) -> None:
+        """Give etcd a first token, an edit of the file or a rotation that it has lost."""
+        for scope in self._rotations if self._has_read_etcd else ():
+            rotation, in_etcd = self._rotations[scope], self._etcd_rotations.get(scope)
+            if (
+                not in_etcd
+                or in_etcd.generation < rotation.generation
+                or keys.TOKENS + scope in self._keys_without_checksum
+            ):
+                await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0))
+                await self.refresh_rotations()
+
     def _has_replacement_record(self) -> bool:
         has_record = self._context.directory.has_token_replacement_record()
         self._is_replacement_pending |= has_record
@@ -260,16 +272,8 @@ class AccessControl:
             await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
 
     async def _store_rotations(self) -> None:
-        """Give etcd a first token, an edit of the file or a rotation that it has lost; then mark what etcd has."""
-        for scope in self._rotations if self._has_read_etcd else ():
-            rotation, in_etcd = self._rotations[scope], self._etcd_rotations.get(scope)
-            if (
-                not in_etcd
-                or in_etcd.generation < rotation.generation
-                or keys.TOKENS + scope in self._keys_without_checksum
-            ):
-                await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0))
-                await self.refresh_rotations()
+        """Also give the storage nodes the generations that etcd has."""
+        await self.store_missing_rotations()
         await self._refresh_counters(DEFAULT_TIMEOUT)
         for scope, rotation in self._etcd_rotations.items():
             if rotation.generation > self._marked_generations.get(scope, -1):

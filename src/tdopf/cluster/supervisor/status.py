@@ -26,6 +26,7 @@ from tdopf.cluster.transport.tasks import cancel_tasks
 READY_TIMEOUT_SECONDS = 900.0
 
 _POLL_SECONDS = 0.1
+_TOKENS_TIMEOUT_SECONDS = 15.0
 _MAX_START_FAILURES = 3
 _RESUME_POLL_SECONDS = 1.0
 _RESUME_POLL_COUNT = 3  # The probes of one survey are not simultaneous, so a single one may mislead.
@@ -76,6 +77,8 @@ async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
     )
     nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
     are_nodes_ready = all(node.state in ("ready", "draining") and node.name in processes for node in nodes)
+    if are_nodes_ready and tokens is None:  # etcd is slow, or the first read preceded the start of the last node.
+        tokens = await read_current_tokens(context, _TOKENS_TIMEOUT_SECONDS)
     return ClusterStatus(
         ready=are_nodes_ready and (tokens is not None or not config.get_nodes(Role.GATEWAY)),
         urls=config.get_gateway_urls(),

@@ -32,10 +32,10 @@ _READ_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.1
 
 
-async def read_current_tokens(context: ClusterContext) -> Tokens | None:
+async def read_current_tokens(context: ClusterContext, etcd_timeout: float = _HEDGE_SECONDS) -> Tokens | None:
     """Return None unless the evidence on which a gateway accepts a token confirms all three."""
     with suppress(AttemptsFailedError, EtcdError):
-        attempts = [partial(_read_from_etcd, context), partial(_read_from_replicas, context)]
+        attempts = [partial(_read_from_etcd, context, etcd_timeout), partial(_read_from_replicas, context)]
         rotations, is_pending = await asyncio.gather(
             run_hedged(attempts, _HEDGE_SECONDS, _ERRORS), is_token_replacement_pending(context)
         )
@@ -45,12 +45,14 @@ async def read_current_tokens(context: ClusterContext) -> Tokens | None:
     return None
 
 
-async def _read_from_etcd(context: ClusterContext) -> Rotations | None:
+async def _read_from_etcd(context: ClusterContext, timeout: float) -> Rotations | None:
     """Return None if no gateway has stored the first tokens, or if etcd has lost a rotation."""
     counters = await read_min_token_generations(context.blobs, _HEDGE_SECONDS) or {}
-    end_time = time.monotonic() + (_READ_TIMEOUT_SECONDS if context.config.get_nodes(Role.GATEWAY) else 0.0)
+    end_time = time.monotonic() + (
+        max(timeout, _READ_TIMEOUT_SECONDS) if context.config.get_nodes(Role.GATEWAY) else 0.0
+    )
     while True:
-        items = await read_checked_prefix(context.etcd, keys.TOKENS, timeout=_READ_TIMEOUT_SECONDS)
+        items = await read_checked_prefix(context.etcd, keys.TOKENS, timeout=timeout)
         rotations = decode_rotations(items)
         if len(context.config.hosts) == 1 and all(getattr(context.tokens, scope) for scope in _SCOPES):
             rotations = resolve_rotations(context.tokens, rotations)  # The gateways start from this very file.

@@ -14,6 +14,9 @@ ROUTES = RouteTable("Tokens")
 @ROUTES.add("GET", "/v1/tokens/{scope}", Access.ADMIN, status=204)
 async def get_token_etag(gateway: Gateway, scope: TokenScope) -> web.Response:
     """Get the `ETag` for a rotation's `If-Match`. It reveals no token."""
+    # In a new cluster, either write would otherwise outdate the tag in the background.
+    await gateway.catalog.store.refresh_history_id()
+    await gateway.access.store_missing_rotations()
     return web.Response(status=204, headers=await read_etag_headers(gateway.context.etcd, create_token_keys(scope)))
 
 
