@@ -131,14 +131,15 @@ def test_command_flags_latest(run_command, grid, is_stale, tmp_path, command):
     assert ("Stale yes: the newer forecast" if is_stale else "Stale no") in text
 
 
-@pytest.mark.parametrize("command", ["latest", "export csv", "export opendss", "contingencies"])
+@pytest.mark.parametrize("command", ["latest", "export csv", "export opendss", "contingencies", "export violations"])
 def test_directory_has_a_marker_only_while_its_files_are_stale(run_command, grid, is_stale, tmp_path, command):
-    run_command(*command.split(), grid, "--output", tmp_path)
-    markers = [json.loads(path.read_text()) for path in tmp_path.glob("stale*.json")]
+    output_path = tmp_path / "table.parquet" if command == "export violations" else tmp_path
+    run_command(*command.split(), grid, "--output", output_path)
+    markers = [json.loads(path.read_text()) for path in tmp_path.glob("*stale*.json")]
     assert [(marker["forecast_time"], marker["stale"]) for marker in markers] == [(TIME, True)] * is_stale
     by_time = ["result", grid, TIME] if command == "latest" else [*command.split(), grid, "--time", TIME]
-    run_command(*by_time, "--output", tmp_path)
-    assert not list(tmp_path.glob("stale*.json"))
+    run_command(*by_time, "--output", output_path)
+    assert not list(tmp_path.glob("*stale*.json"))
 
 
 def test_stale_script_begins_with_a_comment(client, grid, is_stale):

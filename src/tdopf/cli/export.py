@@ -1,5 +1,6 @@
 """``tdopf export``: a case in the formats of other tools."""
 
+from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -128,8 +129,12 @@ def export_violations(client: "Client", grid: str, time: str, output_path: Path,
 
 
 def _write_file(path: Path, data: bytes, freshness: "Freshness | None", as_json: bool) -> None:
+    from tdopf.api.freshness import mark_stale_files
+
     path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(data)
+    is_stream = path.is_symlink() or (path.exists() and not path.is_file())  # Such as /dev/stdout.
+    with nullcontext() if is_stream else mark_stale_files(path.with_name(f"{path.name}.stale.json"), freshness):
+        path.write_bytes(data)
     _report_files([path], freshness, as_json)
 
 
