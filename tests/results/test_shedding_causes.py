@@ -1,6 +1,7 @@
 """The cause that a solved result gives for each shed load."""
 
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -11,12 +12,14 @@ from tdopf.local.verify import verify_result
 from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.grid import Grid, GridHeader, GridSettings
 from tdopf.model.ramps import apply_ramp_limits
+from tdopf.model.transmission import find_bus_indices
 from tdopf.results.derived_files import derive_file
 from tdopf.results.price_components import compute_branch_prices
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.verification.findings import Findings
 from tdopf.verification.transmission import check_transmission
 from tests.solver.test_shortages import OVERLOADS, SHEDDING, SHORTAGES, create_variant, limit_leaf_branch
+from tests.support.solved_grid import copy_solved_grid
 from tests.support.transmission_networks import (
     LEAF_BRANCH,
     LEAF_BUS,
@@ -112,3 +115,27 @@ def test_overloaded_branch_has_its_price_as_shadow_price():
     branch = decode_table(derive_file("branches.parquet", grid.header, network, files)).to_pylist()[LEAF_BRANCH]
     assert branch["loading"] > 1 and branch["shadow_price"] == pytest.approx(5000, rel=1e-4)
     assert summary["penalty_cost"] == pytest.approx(5000 * (branch["loading"] - 1) * branch["rating_mva"])
+
+
+def test_feeder_that_sheds_at_a_cheap_bus_has_its_own_limits_as_the_cause():
+    """The amounts are Ipopt's. The prices are those of a solve that has the feeders' draws as fixed loads."""
+    solved = copy_solved_grid(has_shortage=True)
+    header, solution = solved.grid.header, solved.transmission
+    feeder_bus, buses = (
+        find_bus_indices(header.transmission.buses, header.feeder_bus_numbers),
+        header.transmission.buses,
+    )
+    draw_mw, draw_mvar = (
+        np.bincount(feeder_bus, each, 4) for each in (solution.boundary_p_mw, solution.boundary_q_mvar)
+    )
+    network = update_rows(
+        header.transmission,
+        "buses",
+        slice(None),
+        load_mw=buses.load_mw + draw_mw,
+        load_mvar=buses.load_mvar + draw_mvar,
+    )
+    solved.transmission = replace(solution, prices=solve_transmission(network, shortage=OVERLOADS).solution.prices)
+    shedding = decode_table(solved.assemble_files()["shedding.parquet"]).to_pydict()
+    causes = dict(zip(shedding["feeder"], shedding["cause"], strict=True))
+    assert (causes["passive"], causes["loops"], causes[None]) == ("feeder_limits", "congestion", "congestion")

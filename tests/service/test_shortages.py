@@ -73,3 +73,17 @@ def test_studies_and_batches_report_their_shed_load(client, http, grid):
     assert [row.penalty_cost for row in rows] == pytest.approx([0, study.summary.penalty_cost], rel=1e-5)
     header = http.get(f"/v1/grids/{grid}/batches/{batch.batch_id}/summary.csv").text.splitlines()[0]
     assert header.endswith(",reason,unserved_mw,penalty_cost")
+
+
+def test_outages_that_island_a_feeder_shed_its_load(cluster, client, grid):
+    result = publish_forecast(client, grid, 0, b"feeder,element,in_service\n,branch.1,false\n,branch.3,false\n")
+    setpoints = result.get_feeder_setpoints("radial")
+    assert (setpoints.p_mw, setpoints.shed_fraction, setpoints.shedding_cause) == (0, 1, "islanded")
+    assert result.summary.unserved_mw_by_cause == {"islanded": pytest.approx(45 + setpoints.shed_mw)}
+    assert result.get_feeder_setpoints("regulators").shed_fraction == 0
+    assert [row["p_mw"] for row in result.list_rows("shedding", feeder="radial").rows] == [setpoints.shed_mw]
+    assert parse_matpower(result.export_matpower(), "export").buses.load_mw[1] == 0
+    assert result.list_bus_prices().total_count == 4 and result.export_opendss("radial")
+    connection = "--url", cluster.urls[0], "--token", cluster.tokens.admin
+    assert "100.00% of every load" in run_tdopf("feeder", grid, "radial", *connection)
+    assert publish_forecast(client, grid, 1).get_feeder_setpoints("radial").p_mw > 0

@@ -5,7 +5,7 @@ from enum import StrEnum
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.arrays import ComplexArray
 from tdopf.model.branch_ratings import compute_end_limits, get_current_limits, select_rating
 from tdopf.model.transmission import Branches, Buses, TransmissionNetwork, compute_consumer_load
 
@@ -41,11 +41,6 @@ def add_islanded_load(own: Buses, buses: Buses, shed_mva: ComplexArray | None) -
     """Add to ``shed_mva`` the whole load of each of ``buses`` that is de-energised, unlike in the model ``own``."""
     islanded_mva = compute_sheddable_load(replace(buses, in_service=own.in_service & ~buses.in_service))
     return islanded_mva + (0 if shed_mva is None else shed_mva) if islanded_mva.any() else shed_mva
-
-
-def compute_sheddable_feeder_mw(load_kw: FloatArray) -> float:
-    """Return the unserved MW of a feeder whose ``shed_fraction`` is 1: the nominal power of its consuming loads."""
-    return float(np.maximum(load_kw, 0).sum()) / 1e3
 
 
 def select_overload_ratings(branches: Branches, policy: ShortagePolicy | None) -> Branches:
