@@ -14,6 +14,8 @@ from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.transmission import UnitRange
 from testbed.service import format_interval
+from tests.formats.powsybl.test_cgmes_terminal_limits import compute_ramped_ranges
+from tests.support.cgmes_files import CgmesModel
 
 RAMP_MW = 8.0
 
@@ -80,3 +82,10 @@ def test_machines_of_a_unit_ramp_toward_its_minimum(grid):
     assert forecast.warnings == (
         "gen.1, gen.2 cannot reach their minimum load within their ramp limits, and ramp toward it",
     )
+
+
+def test_machines_of_a_pump_ramp_toward_its_least_consumption(tmp_path):
+    model = CgmesModel()
+    for identifier in ("G3", "G4"):
+        model.add_machine(identifier, "B", (-200, -80), unit="U")
+    assert compute_ramped_ranges(tmp_path, model, "gen.G3,0\ngen.G4,0") == pytest.approx([-10, -10, -10, -10])

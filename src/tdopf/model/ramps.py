@@ -44,7 +44,7 @@ def apply_ramp_limits(
         )
     window_mw = np.array([origin_mw - reach_mw, origin_mw + reach_mw])
     ramped, is_starting = _narrow_to_windows(generators, header.transmission.generators, window_mw)
-    ramped, has_starting_unit = _move_to_unit_ranges(ramped, generators)
+    ramped, has_starting_unit = _move_to_unit_ranges(ramped, generators, header.transmission.generators)
     forecast = replace(forecast, warnings=(*forecast.warnings, *_describe_starts(is_starting | has_starting_unit)))
     feeder_buses = list_connected_buses(header, forecast.feeders)
     step_mw = header.settings.generator_ramp_mw * np.minimum(interval_count, 1)
@@ -89,23 +89,32 @@ def _narrow_to_windows(
     return extend_reactive_ranges(generators, replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)), is_starting
 
 
-def _move_to_unit_ranges(ramped: Generators, generators: Generators) -> tuple[Generators, BoolArray]:
+def _move_to_unit_ranges(ramped: Generators, generators: Generators, model: Generators) -> tuple[Generators, BoolArray]:
     """Fix each unit whose range is out of reach; also return the machines of those that are below minimum load.
 
-    ``generators`` has the ranges without the windows. To reach a unit's maximum, each machine exceeds its window by the
+    ``generators`` has the ranges without the windows. To reach any other end, each machine exceeds its window by the
     same fraction of its remaining range.
     """
     range_mw, is_starting = np.array([ramped.p_min_mw, ramped.p_max_mw]), np.zeros_like(ramped.in_service)
     unit_ranges = list(generators.unit_ranges or ())
     for unit in list_unit_ranges(generators):
         lowest_mw, highest_mw = range_mw[:, rows := unit.generator_index]
+        if unit.p_min_mw <= highest_mw.sum() and lowest_mw.sum() <= unit.p_max_mw:
+            continue
+        index = next(index for index, item in enumerate(unit_ranges) if rows[0] in item.generator_index)
         if highest_mw.sum() < unit.p_min_mw:
-            range_mw[:, rows], is_starting[rows] = highest_mw, True
-            index = next(index for index, item in enumerate(unit_ranges) if rows[0] in item.generator_index)
-            unit_ranges[index] = replace(unit_ranges[index], p_min_mw=float(highest_mw.sum()))
-        elif lowest_mw.sum() > unit.p_max_mw:
-            excess_mw = limit_sum(lowest_mw - generators.p_min_mw[rows], lowest_mw.sum() - unit.p_max_mw)
-            range_mw[:, rows] = lowest_mw - excess_mw
+            nearest_mw, end_mw, reach_mw = highest_mw, unit.p_min_mw, generators.p_max_mw[rows] - highest_mw
+            is_minimum_load = end_mw > 0
+        else:
+            nearest_mw, end_mw, reach_mw = lowest_mw, unit.p_max_mw, lowest_mw - generators.p_min_mw[rows]
+            model_mw = next((item.p_max_mw for item in model.units or () if rows[0] in item.generator_index), 0.0)
+            is_minimum_load = model_mw <= end_mw < 0
+        if is_minimum_load:
+            range_mw[:, rows], is_starting[rows], total_mw = nearest_mw, True, float(nearest_mw.sum())
+            unit_ranges[index] = replace(unit_ranges[index], p_min_mw=total_mw, p_max_mw=total_mw)
+        else:
+            gap_mw = end_mw - nearest_mw.sum()
+            range_mw[:, rows] = nearest_mw + np.sign(gap_mw) * limit_sum(reach_mw, abs(gap_mw))
     ramped = replace(ramped, p_min_mw=range_mw[0], p_max_mw=range_mw[1], unit_ranges=tuple(unit_ranges) or None)
     return ramped, is_starting
 
