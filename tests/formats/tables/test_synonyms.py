@@ -9,13 +9,19 @@ from tdopf.model.errors import InputError
 
 FORECAST_COLUMNS = [Column("feeder"), Column("element", required=True), *map(Column, VALUE_COLUMNS)]
 SYNONYMS = {
-    "in_service": "status,GEN_STATUS,BrStatus,enabled,is_online,Available,outage,out of service,closed,on/off",
-    "p_mw": "Pd,Pmax,P (MW),MW,kW,p_kw,load,Demand [MW],p_max_mw,max_p_mw,available_mw,active_power,p_set",
+    "in_service": (
+        "status,GEN_STATUS,BrStatus,enabled,is_online,Available,outage,out of service,closed,on/off,STAT,ST,"
+        "forced_outage,operational,in_operation,breaker_status,commitment"
+    ),
+    "p_mw": (
+        "Pd,Pmax,P (MW),MW,kW,p_kw,load,Demand [MW],p_max_mw,max_p_mw,available_mw,active_power,p_set,p_nom,pv_kw,"
+        "net_load_mw"
+    ),
     "q_mvar": "Qd,kvar,Q (Mvar),reactive power",
     "scale": "multiplier,scaling,load_factor,loadmult,p_max_pu",
     "measured_p_mw": "Pg,actual_mw,measured",
     "cost_per_mwh": "price,offer,bid,marginal_cost,Cost ($/MWh),c1,cost_per_kwh",
-    "stored_kwh": "soc,SoC %,state_of_charge,%stored,energy_mwh,kWhStored",
+    "stored_kwh": "soc,SoC %,state_of_charge,%stored,energy_mwh,kWhStored,soc_init,state_of_charge_initial,level_kwh",
     "setting": "tap,tap_pos,Tap Position,ratio,steps",
     "hold": "locked,fixed",
     "voltage_min_pu": "Vmin,vminpu,min_vm_pu,v_mag_pu_min",

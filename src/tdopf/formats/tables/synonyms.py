@@ -4,8 +4,11 @@ import re
 from collections.abc import Container
 
 # The patterns apply to a name's lower-case letters and digits. The first declared column that matches is the answer.
-_QUALIFIERS = "generator|gen|unit|branch|br|line|bus|element|device|der|battery|storage|is|initial|present|forecast|new"
-_UNITS = "per|in|[km]?(?:wh?|var?)|pu|pct|percent|usd|eur|flag|value|forecast"
+_QUALIFIERS = (
+    "generator|gen|unit|machine|branch|br|line|breaker|switch|bus|element|device|der|battery|bess|storage|is|"
+    "initial|init|start|present|forecast|new|forced|planned|scheduled|operating|operational"
+)
+_UNITS = "per|in|[km]?(?:wh?|var?)|pu|pct|percent|usd|eur|flag|value|forecast|initial|init|start|now"
 _ACTIVE_POWER, _VOLTAGE = "p|power|activepower|realpower", "v|vm|vmag|u|volt|voltage"
 _STEMS = {
     "scale": "(?:load|power|capacity|pv)?(?:scale|scaling)?(?:factor|mult|multiplier|scale|scaling)|pmaxpu|irradiance",
@@ -14,11 +17,11 @@ _STEMS = {
         f"(?:{_ACTIVE_POWER})(?:meas|measured|actual)"
     ),
     "p_mw": (
-        f"(?:max|available|avail|measured|load)?(?:{_ACTIVE_POWER})(?:d|g|l|max|set|avail|available|load)?|"
+        f"(?:max|available|avail|measured|load)?(?:{_ACTIVE_POWER})(?:d|g|l|max|nom|set|avail|available|load)?|"
         "(?:available|avail|max)?[km]w|load|demand|generation|output|capacity"
     ),
     "in_service": (
-        "status|state|(?:in|outof)?service(?:status)?|inserv|oos|enabled?|disabled?|active|inactive|on|off|onoff|"
+        "status|state?|st|(?:in)?operation(?:al)?|commitment|(?:in|outof)?service(?:status)?|inserv|oos|enabled?|disabled?|active|inactive|on|off|onoff|"
         "online|offline|(?:un)?availab(?:le|ility)|outaged?|out|trip(?:ped)?|(?:dis)?connected|open|closed|committed|"
         "running|(?:de)?energi[sz]ed"
     ),
@@ -36,13 +39,19 @@ _STEMS = {
     "ampacity_scale": "ampacity(?:factor|multiplier)?|derat(?:e|ing)(?:factor)?|ratingscale",
     "source_ratio": "(?:source|substation|ltc)?(?:tap|ratio)",
 }
-_PATTERNS = {name: re.compile(f"(?:{_QUALIFIERS})*(?:{stems})(?:{_UNITS})*") for name, stems in _STEMS.items()}
+_PATTERNS = [
+    *((name, re.compile(f"(?:{_QUALIFIERS})*(?:{stems})(?:{_UNITS})*")) for name, stems in _STEMS.items()),
+    # A column with one of these units holds values, whatever the rest of its name is.
+    ("p_mw", re.compile(".*[km]w")),
+    ("q_mvar", re.compile(".*[km]var")),
+    ("cost_per_mwh", re.compile(".*(?:per|usd|eur)[km]wh")),
+    ("stored_kwh", re.compile(".*[km]wh")),
+]
 
 
 def find_meant_column(name: str, declared_names: Container[str]) -> str | None:
     """Return the one of ``declared_names`` that the undeclared ``name`` usually means."""
     letters = re.sub(r"[\W_]", "", name.lower())
-    matches = (
-        column for column, pattern in _PATTERNS.items() if column in declared_names and pattern.fullmatch(letters)
+    return next(
+        (column for column, pattern in _PATTERNS if column in declared_names and pattern.fullmatch(letters)), None
     )
-    return next(matches, None)
