@@ -213,3 +213,20 @@ def test_shunt_with_unknown_sections_is_refused():
             convert_shunt("LinearShuntCompensator", sections)
     with pytest.raises(InputError, match="'S': it has 2 sections in use, but 0 points for section 2"):
         convert_shunt("NonlinearShuntCompensator", 2, (1, 3))
+
+
+@pytest.mark.parametrize(
+    ("class_name", "x_max"),
+    [("PhaseTapChangerLinear", 27), ("PhaseTapChangerSymmetrical", 31), ("PhaseTapChangerAsymmetrical", 31)],
+)
+def test_reactance_at_the_lowest_step_is_x_max_if_it_is_furthest_from_neutral(class_name, x_max):
+    model = create_model()
+    add_tap_changer(model, class_name, step=-12, lowStep=-12, highStep=4)
+    assert read_branch(model)[1].imag == pytest.approx(x_max)
+
+
+def test_reverse_reactance_that_differs_by_rounding_is_accepted():
+    model = CgmesModel()
+    properties = {"r": 1, "x": 40, "r21": 1, "x21": 40.000004, "ConductingEquipment.BaseVoltage": "#KV"}
+    model.add_equipment("EquivalentBranch", "E", ["A", "B"], properties)
+    assert model.convert().network.branches.reactance_pu.all()

@@ -12,7 +12,7 @@ from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.tap_changers import compute_tap_effect
 from tdopf.model.errors import InputError
 
-_SYMMETRY_TOLERANCE = 1e-9  # Relative.
+_SYMMETRY_TOLERANCE = 1e-5  # Relative. It admits values that were rounded to six digits.
 
 
 @dataclass(frozen=True, slots=True)

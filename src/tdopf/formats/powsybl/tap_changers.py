@@ -89,12 +89,12 @@ def _compute_phase_ratio(item: CimObject, offset: float) -> complex:
 
 
 def _compute_extent(item: CimObject, offset: float, *end_offsets: float) -> float:
-    """Return the reactance's position between xMin (0) and xMax (1), which it has at the step of the highest angle."""
-    angles = {each: cmath.phase(_compute_phase_ratio(item, each)) for each in (offset, *end_offsets)}
-    widest = max(angles, key=lambda each: angles[each] if max(angles.values()) > 0 else -angles[each])
+    """Return the reactance's position between xMin (0) and xMax (1), which it has furthest from the neutral step."""
+    widest = max(offset, *end_offsets, key=abs)
     if item.class_name == "PhaseTapChangerAsymmetrical":
-        return (offset / widest) ** 2 if widest else 0.0
-    return (math.sin(angles[offset] / 2) / math.sin(angles[widest] / 2)) ** 2 if angles[widest] else 0.0
+        return (offset / widest) ** 2
+    angle, widest_angle = (cmath.phase(_compute_phase_ratio(item, each)) for each in (offset, widest))
+    return (math.sin(angle / 2) / math.sin(widest_angle / 2)) ** 2 if widest_angle else 0.0
 
 
 def _interpolate_table(item: CimObject, step: float, points: list[CimObject]) -> TapEffect:
