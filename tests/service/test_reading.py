@@ -72,8 +72,11 @@ def test_every_read_operation_matches_the_openapi_document(client, http, result)
     for path, operations in document["paths"].items():
         if "get" in operations and not path.endswith("/initial-state"):  # This grid has no ramp or move limits.
             file = "outages.parquet" if "/contingencies/" in path else "summary.json"
-            names = {"feeder": "radial", "file": file, "name": "buses", "batch": "b"}
+            names = {"feeder": "radial", "file": file, "name": "buses", "batch": "b", "scope": "read"}
             response = http.get(path.format(grid="solved", time="latest", base="latest", **names))
+            if "204" in operations["get"]["responses"]:
+                assert (response.status_code, "ETag" in response.headers) == (204, True), path
+                continue
             assert response.status_code == 200, path
             media_type = response.headers["Content-Type"].split(";")[0]
             schema = operations["get"]["responses"]["200"]["content"][media_type]["schema"]

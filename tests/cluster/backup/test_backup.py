@@ -31,7 +31,7 @@ TRANSIENT_PREFIXES = (keys.LEADERS, keys.ANNOUNCEMENTS, keys.PROGRESS, keys.HEAL
 TRANSIENT_PREFIXES += (keys.COLLECTION_START, keys.HISTORY_ID)
 TRANSIENT_PREFIXES += (keys.COLLECTION_REPORT, keys.COLLECTOR, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS)
 # A snapshot has only the digests of the revoked tokens, and no request can outlive its cluster.
-TRANSIENT_PREFIXES += (keys.TOKENS, f"{keys.ROOT}last-writes/")
+TRANSIENT_PREFIXES += (keys.TOKENS, keys.WRITES, keys.CASE_WRITES)
 
 
 def ignore_progress(completed_count, total_count):
