@@ -5,11 +5,13 @@ import json
 import pyarrow as pa
 import pytest
 
+from tdopf.formats.forecast.initial_state import check_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table, read_result_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
+from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.results.lifecycle import derive_initial_state
 from testbed.service import format_interval, run_tdopf
@@ -111,3 +113,10 @@ def test_command_carries_the_energy_from_a_result_directory(tmp_path):
     run_tdopf(*solve, tmp_path / "first", "--time", format_interval(0))
     run_tdopf(*solve, tmp_path / "second", "--time", format_interval(2), "--initial-state", tmp_path / "first")
     assert get_unit(read_result_directory(tmp_path / "second"))["stored_kwh"] == pytest.approx(5, abs=0.01)
+
+
+@pytest.mark.parametrize("stored_kwh", [-1, 900])
+def test_typed_initial_state_with_an_impossible_energy_is_refused(tmp_path, stored_kwh):
+    (tmp_path / "state.csv").write_text(f"feeder,element,stored_kwh\nf,storage.unit,{stored_kwh}\n")
+    with pytest.raises(InputError, match=f"data row 1: stored_kwh {stored_kwh} is not in 0 to 40"):
+        check_initial_state(tmp_path / "state.csv", index_grid(read_grid(tmp_path, BATTERY)))
