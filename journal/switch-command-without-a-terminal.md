@@ -18,6 +18,8 @@ The import dropped some of these and added others, such as its reads of capacito
 
 The second engine runs only for a model with such a command; none of the 16 public feeders has one. Reports write files and must not run, so a
 command that follows one is refused with both lines, unless the element was defined, selected or switched since.
+The first version refused after every report, which an independent test showed to be too wide. A trial of 40 reports in the engine found that only
+those of powers, `Show Losses` and `?` change a terminal, so the common others are exempt. So is a line without charging that nothing recloses.
 
 The search for other dropped state found two more cases. `Action=Allocate` of a meter changes loads and now runs, and `Action=Reduce` is refused.
 `Set ZoneLock`, which `Remove` and `AllocateLoads` depend on, is forwarded.

@@ -19,6 +19,9 @@ public feeders.
 | **All phases at their ratings, in any direction, overload it** | 133, 189, 2 and 1,030. Chosen |
 
 A cold solve of ckt5 and of ckt24 on the 14-bus case took the same CPU time with those rows (63 and 58 ms), and the objectives agreed to 1e-10.
+On the as-found day (100 feeders, seed 7731, 11:00-12:30 and 17:00-18:00, one run each), the 28 warm forecasts took 508 iterations with the wires'
+ratings and 493 without, and a median of 2.35 and 2.28 core-seconds. At first an excess was priced by the lowest rating of its element, as for a
+transformer, which here is the neutral's; it is now priced by the conductor's own.
 
 **Wrong guess.** A copy of the geometry with `like=` and `reduce=no` stays reduced, so the unreduced one is defined from the coordinates.
 

@@ -37,7 +37,8 @@ def compute_conductor_mva(circuit: Circuit) -> FloatArray:
     amps, kv = np.full(len(elements.name), np.inf), np.zeros(len(elements.name))
     np.minimum.at(amps, rated.element_index, rated.max_amps)
     np.maximum.at(kv, np.arange(len(kv)).repeat(np.diff(elements.offset)), circuit.nodes.base_kv[elements.node])
-    return np.append(circuit.lines.current_max_pu, amps[rated.element_index] * kv[rated.element_index] / 1e3)
+    own_amps = np.where(rated.winding > 0, amps[rated.element_index], rated.max_amps)
+    return np.append(circuit.lines.current_max_pu, own_amps * kv[rated.element_index] / 1e3)
 
 
 def scale_ratings(circuit: Circuit, rating_scale: FloatArray) -> Circuit:

@@ -32,8 +32,11 @@ CalcVoltageBases
         "Open Line.tap 1\nMakeBusList\nBusCoords buses.csv\nClose Line.tap",
         "New Fuse.x line.main ratedcurrent=900\nSolve\nOpen Line.tap 1\nSolve\nClose Line.tap",
         "New Capacitor.c bus1=a kv=12.47\nNew SwtControl.s capacitor.c\nSolve\nOpen Line.tap 1\nSolve\nClose Line.tap",
-        "Solve\nTotals\nSelect Transformer.u 2\nOpen Transformer.u",
-        "Solve\nTotals\nNew Line.tie bus1=a bus2=c\nNew Load.c bus1=c kv=12.47\nOpen Line.tie",
+        "Solve\nSummary\nShow Voltages\nExport Currents\nOpen Transformer.u",
+        "New Line.tie bus1=e bus2=f switch=yes\nSolve\nExport Powers\nOpen Line.tie",
+        "Solve\nExport Powers\nClose Line.tap",
+        "Solve\nExport Powers\nSelect Transformer.u 2\nOpen Transformer.u",
+        "Solve\nExport Powers\nNew Line.tie bus1=a bus2=c\nNew Load.c bus1=c kv=12.47\nOpen Line.tie",
     ],
 )
 def test_switch_command_without_a_terminal_gives_the_engines_topology(tmp_path, commands):
@@ -50,6 +53,7 @@ def test_switch_command_without_a_terminal_gives_the_engines_topology(tmp_path, 
     [
         ("Open Line.tap 1\nSolve\nExport Powers\nClose Line.tap", r"'export' \(.*line 13\)"),
         ("Open Line.tap 1\nSolve\nShow Losses\nClose Line.tap 0", r"'show' \(.*line 13\)"),
+        ("Edit Line.tap switch=yes\nSolve\nShow Losses\nOpen Line.tap\nClose Line.tap 1", r"'show' \(.*line 13\)"),
         ("Solve\nSelect Line.tap\nSet Terminal=2\nOpen Line.tap", r"'set terminal' \(.*line 13\)"),
         ("Solve\nOpen Line.tap 1\nSolve mode=daily\nClose Line.tap", r"the time series \(.*line 13\)"),
         ("New SwtControl.s line.tap state=open\nSolve\nSelect Line.tap 2\nClose Line.tap", "its switching devices"),

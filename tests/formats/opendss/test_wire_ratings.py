@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tdopf.formats.opendss.engine import Engine
-from tdopf.model.ratings import get_rating_amps, list_rating_names
+from tdopf.model.ratings import compute_conductor_mva, get_rating_amps, list_rating_names
 from tdopf.solver.interface import InfeasibleError
 from tests.support.opendss import import_in_process, write_model
 from tests.support.original_models import TIGHT_SOLVE, SolvedModel
@@ -53,6 +53,9 @@ FARM = "\nNew PVSystem.p bus1={} phases=1 kv=7.2 kva=1800 pmpp=1800 kvarmax=0 kv
         (f"New LineGeometry.g nconds=2 nphases=2 spacing=two wires=[heavy light]\n{LINE}geometry=g", [200, 100] * 2),
         (LINE + "spacing=two wires=[heavy light]", [200, 100] * 2),
         (LINE + "spacing=two wires=[heavy light] normamps=200", [200]),
+        (LINE + "spacing=two wires=[heavy light] seasons=1 ratings=[130] normamps=200", [200]),
+        (LINE + "spacing=two wires=[heavy light] seasons=1 ratings=[130] normamps=120 emergamps=150", [120]),
+        (LINE + "spacing=two wires=[heavy light]\nSolve\nSet %Normal=50", [150, 75] * 2),
         (LINE + "spacing=two wires=[heavy light]\nSolve\nEdit Line.x normamps=200", [200]),
         (LINE + "spacing=two wires=[heavy light]\nSolve\nEdit Line.x emergamps=900", [200, 100] * 2),
         (LINE + "spacing=one wires=[light heavy] emergamps=900", [100]),
@@ -70,6 +73,12 @@ def test_conductors_have_the_ratings_of_their_wires(tmp_path, commands, expected
     circuit = import_in_process(write_model(tmp_path, WIRES + commands)).circuit
     indices = np.flatnonzero(list_rating_names(circuit) == b"line.x")
     assert [get_rating_amps(circuit, index) for index in indices] == pytest.approx(expected_amps)
+
+
+def test_excess_of_a_conductor_is_priced_by_its_own_rating(tmp_path):
+    circuit = import_in_process(write_model(tmp_path, f"{WIRES}{LINE}spacing=one wires=[heavy thin]")).circuit
+    mva = compute_conductor_mva(circuit)[list_rating_names(circuit) == b"line.x"]
+    assert mva == pytest.approx(np.array([200, 200, 20]) * 12.47 / np.sqrt(3) / 1000)
 
 
 def read_line_amps(path, *commands):

@@ -26,8 +26,10 @@ IGNORED_COMMANDS = frozenset(
 # The ignored commands that change no element's active terminal; see terminals.py.
 INERT_COMMANDS = frozenset(
     "about addbusmarker alignfile buscoords classes clearbusmarkers closedi comhelp fileedit formedit get giscoords "
-    "help latlongcoords next panel quit rotate setbusxy top userclasses wait".split()
+    "help latlongcoords losses next panel quit rotate setbusxy summary top totals userclasses wait".split()
 )
+# The same for the first parameter of Show and Export: voltages, currents, buses, taps, logs, meters and summaries.
+INERT_REPORT = re.compile(r"v$|vo|cu|seq[vc]|bus|ta|ev|mon|met|su", re.IGNORECASE)
 
 # The script reader interprets these options itself.
 _INTERPRETED_OPTIONS = frozenset({"class", "datapath", "element", "object", "seasonrating", "terminal", "type"})

@@ -271,6 +271,8 @@ class _ScriptReader:
                 return " ".join([command, *map(_format_parameter, parameters)])
             case _ if command not in allow_list.IGNORED_COMMANDS:
                 raise InputError(f"command {command!r} is not allowed in a feeder model")
+            case "show" | "export" if parameters and allow_list.INERT_REPORT.match(parameters[0].value):
+                pass
             case _ if command not in allow_list.INERT_COMMANDS:
                 self._record_omission(repr(command))
         return None

@@ -25,6 +25,7 @@ class WireRatings(NamedTuple):
 class _Wire(NamedTuple):
     name: str  # Such as "wiredata.acsr".
     amps: float  # Not above 0 if it has no rating.
+    emergency_amps: float
 
 
 class _Construction(NamedTuple):
@@ -39,9 +40,11 @@ class _Construction(NamedTuple):
 def read_wire_ratings(engine: Engine, lines: Batch) -> Iterator[WireRatings]:
     """Omit each line for which it or its geometry states ``normamps``, which then rates all of its conductors."""
     wire_by_handle = {
-        handle: _Wire(name, amps)
+        handle: _Wire(name, amps, emergency_amps)
         for batch in map(engine.get_batch, _WIRE_PROPERTIES)
-        for handle, name, amps in zip(batch.handles, batch.get_names(), batch.get_floats("normamps"), strict=True)
+        for handle, name, amps, emergency_amps in zip(
+            batch.handles, batch.get_names(), batch.get_floats("normamps"), batch.get_floats("emergamps"), strict=True
+        )
     }
     if not wire_by_handle:
         return
@@ -86,19 +89,24 @@ def _list_geometry_lines(all_lines: Batch) -> Iterator[tuple[int, _Construction]
 
 
 def _list_spacing_lines(all_lines: Batch, wire_by_handle: dict[Handle, _Wire]) -> Iterator[tuple[int, _Construction]]:
-    """The engine assigns "ratings" and then the first wire's "normamps" when it computes such a line's impedance.
+    """When it computes such a line's impedance, the engine assigns "ratings", then the first wire's two ratings.
 
-    If the line states ``emergamps`` or ``ratings``, it does not, and "normamps" is the last wire's.
+    If the line states any rating, it does not, and an unstated "normamps" is the last wire's.
     """
     indices, lines, handles = _select_lines(all_lines, "spacing")
-    orders = zip(lines.get_edit_order("normamps").tolist(), lines.get_edit_order("ratings").tolist(), strict=True)
-    values = (lines.get_integers("phases").tolist(), *(lines.get_floats(name).tolist() for name in ("rho", "normamps")))
-    rows = zip(indices, handles, lines.get_reference_arrays("wires"), orders, *values, strict=True)
-    for index, handle, wires, (order, ratings_order), count, rho, amps in rows:
-        is_inherited = order == 0 or (ratings_order > 0 and order <= ratings_order + 1)
-        if is_inherited and wires and all(wires):
-            scale = _compute_scale(amps, wire_by_handle[wires[0]].amps) if order else 1.0
-            yield index, _Construction("linespacing", handle, wires, count, rho, scale)
+    ratings_order, order, emergency_order = map(lines.get_edit_order, ("ratings", "normamps", "emergamps"))
+    has_engine_order = (ratings_order > 0) & (order <= ratings_order + 1) & (order < emergency_order)
+    counts, rho = lines.get_integers("phases").tolist(), lines.get_floats("rho").tolist()
+    amps, emergency_amps = lines.get_floats("normamps").tolist(), lines.get_floats("emergamps").tolist()
+    for row, wires in enumerate(lines.get_reference_arrays("wires")):
+        if not wires or not all(wires):
+            continue
+        first = wire_by_handle[wires[0]]
+        # A later edit can change the emergency rating, and Set %Normal the normal one.
+        has_engine_value = amps[row] == first.amps or emergency_amps[row] == first.emergency_amps
+        if order[row] == 0 or (has_engine_order[row] and has_engine_value):
+            scale = _compute_scale(amps[row], first.amps) if order[row] else 1.0
+            yield indices[row], _Construction("linespacing", handles[row], wires, counts[row], rho[row], scale)
 
 
 def _read_unreduced_impedance(engine: Engine, construction: _Construction, wires: list[_Wire]) -> ComplexArray:
