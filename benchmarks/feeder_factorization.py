@@ -32,7 +32,7 @@ def create_started_solver(feeder: Feeder) -> FeederSolver:
     solver, warm_start = FeederSolver(feeder), None
     for _ in range(2):
         solver.begin_case(feeder.conditions, warm_start, EmergencyLimits(0.9, 1.1, 1.5))
-        solver.execute_command(_START, np.array([1.0, 30.0, 0.0, DevicePolicy.HOLD]))
+        solver.execute_command(_START, np.array([1.0, 30.0, 0.0, DevicePolicy.HOLD, 0.9, 1.1, 0.0]))
         warm_start = solver.get_warm_start()
     return solver
 

@@ -17,6 +17,7 @@ from testbed.oracle.monolithic import resolve_forecast
 from testbed.random_grids import create_random_grid
 
 COST_TOLERANCE = 1e-5
+_ALLOWANCE_FACTOR = 1.0001  # Without an interior, Ipopt fails.
 EMERGENCY_LIMITS = EmergencyLimits(voltage_min_pu=0.9, voltage_max_pu=1.1, rating_scale=1.25)
 
 
@@ -58,7 +59,7 @@ def apply_limits(forecast, limits):
 
 
 def compare_degraded_with_oracle(directory, seed):
-    """Ipopt solves in the bands that are cheapest for the published voltages."""
+    """Ipopt solves in the published voltages' cheapest bands, and exceeds no emergency limit further than they do."""
     grid, forecast = create_random_grid(directory, seed)
     settings = replace(grid.header.settings, emergency_limits=EMERGENCY_LIMITS)
     grid = replace(grid, header=replace(grid.header, settings=settings))
@@ -89,11 +90,12 @@ def compare_degraded_with_oracle(directory, seed):
 
 
 def _price_solution(models, solution):
-    """Return each feeder's cheapest bands, and the cost of all excesses in $/h."""
+    """Return each feeder's cheapest bands with its excesses, and the cost of all excesses in $/h."""
     pricings, total = [], 0.0
     for model, feeder, boundary in zip(models, solution.feeders, solution.boundaries, strict=True):
         x = model.compute_variables(feeder, boundary)
         bands, costs = zip(*(group.find_cheapest_band(x) for group in model.limit_groups), strict=True)
-        pricings.append(PricedLimits(EMERGENCY_LIMITS, bands))
+        allowances = tuple(_ALLOWANCE_FACTOR * group.compute_excesses(x) for group in model.limit_groups)
+        pricings.append(PricedLimits(EMERGENCY_LIMITS, bands, allowances))
         total += sum(costs)
     return pricings, total

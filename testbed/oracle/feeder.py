@@ -7,6 +7,7 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
+from tdopf.model.affected_loads import AffectedLoads
 from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.ratings import compute_conductor_mva, scale_ratings
 from testbed.oracle.excesses import add_limit_groups, list_limit_groups
@@ -34,7 +35,7 @@ class FeederModel:
         node_count, conductor_count = len(circuit.nodes.name), len(circuit.lines.from_node)
         state_count, der_count = node_count + conductor_count + len(circuit.source.node), len(circuit.ders.name)
         limit_count = 2 * len(circuit.voltage_limits.port) + 2 * conductor_count + len(circuit.elements.rated.max_amps)
-        excess_count = 2 * limit_count if pricing else 0
+        excess_count = limit_count if pricing else 0
         self.program = Program(
             boundary=3,
             real=state_count,
@@ -101,8 +102,9 @@ class FeederModel:
             mva = np.concatenate([from_end_mva, line_limit, compute_conductor_mva(circuit)[len(lines.name) :]]) / 2
             rows, voltages = np.flatnonzero(np.isfinite(ratings)), scale_rows(1 / limits.nominal_pu, port_voltage)
             loadings, mva = scale_rows(1 / ratings[rows], currents[rows]), conditions.ampacity_scale * mva[rows]
-            self.limit_groups = list_limit_groups(pricing.limits, voltages, bounds, loadings, mva)
-            self.excess_weights = add_limit_groups(self.program, self.limit_groups, pricing.bands)
+            affected_mw = AffectedLoads(circuit).compute_amounts(conditions.load_kw)
+            self.limit_groups = list_limit_groups(pricing.limits, voltages, bounds, affected_mw, loadings, mva)
+            self.excess_weights = add_limit_groups(self.program, self.limit_groups, pricing)
         else:
             self.limit_groups, self.excess_weights = [], np.empty(0)
             self._limit_magnitudes(port_voltage, limits.nominal_pu, *bounds**2)

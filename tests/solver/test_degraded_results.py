@@ -1,6 +1,5 @@
 """Cases whose feeders cannot meet their normal limits, in a grid that declares emergency limits."""
 
-import itertools
 import json
 from dataclasses import replace
 
@@ -99,6 +98,8 @@ def test_limits_that_hold_are_not_priced(grid):
 
 @pytest.mark.parametrize("shortfall_pu", [0.0005, 0.004])
 def test_excess_is_the_least_that_a_bisection_finds(grid, shortfall_pu):
+    for name in grid.header.feeder_names:  # Otherwise a neighbour's smaller load would take the excess.
+        grid = update_conditions(grid, name, voltage_max_pu=1.2)
     with LocalSolver(grid, process_count=1) as solver:
         reachable_pu = find_largest_voltage_minimum(solver, grid, "passive", 2e-5)
     forecast = create_limits_forecast(grid, {"passive": {"voltage_min_pu": reachable_pu + shortfall_pu}})
@@ -123,7 +124,7 @@ def test_feeder_beyond_its_emergency_limit_is_held_at_its_least_violation(grid, 
 
 
 def test_emergency_limit_holds_at_the_expense_of_a_normal_one(tmp_path):
-    grid = create_stiff_grid(tmp_path, "radial", voltage_min_pu=1.04, voltage_max_pu=1.041)
+    grid = create_stiff_grid(tmp_path, "radial", source_ratio=1.06, voltage_min_pu=1.04, voltage_max_pu=1.041)
     transmission = grid.header.transmission
     buses = replace(transmission.buses, voltage_min_pu=np.full(2, 0.9), voltage_max_pu=np.full(2, 1.1))
     grid = replace(grid, header=replace(grid.header, transmission=replace(transmission, buses=buses)))
@@ -201,39 +202,25 @@ def create_congested_grid(directory, rating_mva, load_kw):
     return set_limits(read_grid_directory(directory, process_count=1), EmergencyLimits(0.9, 1.1, 1.25))
 
 
-@pytest.mark.parametrize(
-    ("load_kw", "voltage_pu"),
-    [
-        *itertools.product([3000], [0.89, 0.88, 0.85]),
-        (300, 0.8),
-        (300, 0.92),
-    ],
-)
+@pytest.mark.parametrize(("load_kw", "voltage_pu"), [(30, 0.901), (30, 0.92), (3000, 0.92)])
 def test_branch_that_only_a_feeders_excess_relieves_gives_a_degraded_result(tmp_path, load_kw, voltage_pu):
     """The rating admits the feeder at ``voltage_pu``. At 3 MW, its line's overload makes lower voltages cheaper."""
     files = solve_and_verify(create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw), None)
-    summary, vm_pu = read_summary(files), read_rows(files, "buses.parquet")[1]["vm_pu"]
-    assert summary["degraded"]
-    assert summary["emergency_feeder_count"] == 1
-    assert any(row["limit"] == "voltage_min" and row["exceeds_emergency"] for row in read_rows(files)) == (vm_pu < 0.9)
-    expected_pu = 0.7 if load_kw == 3000 else voltage_pu
+    rows, vm_pu = read_rows(files), read_rows(files, "buses.parquet")[1]["vm_pu"]
+    assert {row["exceeds_emergency"] for row in rows if row["limit"] == "voltage_min"} == {False}
+    expected_pu = 0.902 if load_kw == 3000 else voltage_pu
     # The branch's reactive losses use part of its rating.
-    assert max(expected_pu - 4e-3, 0.7) <= vm_pu <= expected_pu + 1e-3
+    assert expected_pu - 4e-3 <= vm_pu <= expected_pu + 1e-3
 
 
-def test_branch_that_only_a_feeder_of_30_kw_relieves_gives_a_degraded_result(tmp_path):
-    grid = create_congested_grid(tmp_path, 10 + 0.03 * 0.9**2, 30)
-    assert read_summary(solve_and_verify(grid, None))["degraded"]
-
-
-@pytest.mark.parametrize(("load_kw", "voltage_pu"), [(300, 0.6), (3000, 0.68), (3000, 0.5)])
-def test_branch_that_no_excess_of_a_feeder_relieves_is_the_cause(tmp_path, load_kw, voltage_pu):
-    """The deficit is the one at the bus's minimum of 0.7 pu, and not at the feeder's emergency limit of 0.9 pu."""
+@pytest.mark.parametrize(("load_kw", "voltage_pu"), [(3, 0.8), (10, 0.85), (300, 0.88), (300, 0.6), (3000, 0.85)])
+def test_branch_that_no_permitted_excess_relieves_is_the_cause(tmp_path, load_kw, voltage_pu):
+    """The deficit is the one at the feeder's emergency limit of 0.9 pu, and not at the bus's minimum of 0.7 pu."""
     grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)
     with pytest.raises(InfeasibleError, match=r"branch\.1") as failure:
         solve_grid(grid, None, process_count=1)
     assert failure.value.violations.keys() == {""}
-    assert failure.value.violations[""].value[0] == pytest.approx(load_kw / 1e3 * (0.7**2 - voltage_pu**2), rel=0.05)
+    assert failure.value.violations[""].value[0] == pytest.approx(load_kw / 1e3 * (0.9**2 - voltage_pu**2), rel=0.05)
 
 
 def test_emergency_limit_that_a_feeder_exceeds_by_itself_gives_no_verdict(tmp_path):

@@ -127,3 +127,21 @@ def test_result_is_the_optimum_of_the_priced_problem(tmp_path, seed):
     comparison = compare_degraded_with_oracle(tmp_path, seed)
     assert comparison.violation_count > 0
     assert max(abs(comparison.cold_start_gap), abs(comparison.objective_gap)) <= COST_TOLERANCE
+
+
+LATERAL = """New Line.lateral bus1=town bus2=pole r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0 length=1
+New Transformer.pole buses=[pole drop] kvs=[12.47 0.41569] kvas=[500 500] xhl=1
+New Line.drop bus1=drop bus2=farm r1=0.2 x1=0.02 r0=0.2 x0=0.02 c1=0 c0=0 length=1
+New Load.farm bus1=farm kv=0.41569 kw=50 kvar=10 vminpu=0.8"""
+
+
+@pytest.mark.parametrize("commands", [LATERAL, f"{LATERAL}\nEdit Load.town kw=1\nEdit Load.house kw=1"])
+def test_undervoltage_of_a_small_load_does_not_set_the_bus_price(tmp_path, commands):
+    """The generator at 200 $/MWh could raise the voltage of the 50 kW, in a large feeder or in one of its own."""
+    grid, table = create_grid(tmp_path, [commands], load_mw=150), "feeder,element,voltage_min_pu\nf0,limits,{}\n"
+    relaxed = solve_table(grid, table.format(0.9))
+    files = solve_table(grid, table.format(min(row["vm_pu"] for row in read_rows(relaxed, "nodes.parquet")) + 0.0015))
+    assert {row["element"].split(".")[1] for row in read_rows(files)} == {"farm"}
+    assert read_rows(files, "generators.parquet")[1]["p_mw"] < 1e-3
+    relaxed_price, price = (read_rows(each, "buses.parquet")[1]["price_per_mwh"] for each in (relaxed, files))
+    assert relaxed_price < price < 1.5 * relaxed_price

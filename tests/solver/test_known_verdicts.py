@@ -5,7 +5,6 @@ from contextlib import suppress
 from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tests.solver import test_load_jumps, test_unstable_power_flow
-from tests.solver.test_degraded_results import create_congested_grid
 from tests.solver.test_excess_prices import create_grid, solve_table
 from tests.support.known_failures import mark_known_failure
 
@@ -32,11 +31,3 @@ def test_limits_that_only_an_unstable_power_flow_meets_have_an_outcome(tmp_path)
     for p_mw in (5.4, 5.6, 5.8):
         with suppress(InfeasibleError):
             solve_table(grid, f"feeder,element,p_mw\nf,load.l,{p_mw}\n")
-
-
-@mark_known_failure("no cost weight suits the prices of so small a feeder's excess", ConvergenceError)
-def test_deficit_that_a_small_feeder_removes_beyond_its_emergency_limits_has_a_result(tmp_path):
-    for load_kw in (3, 5, 7, 10):
-        for voltage_pu in (0.8, 0.85):
-            grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)
-            assert solve_table(grid, "feeder,element,scale\nf,load.end,1\n")

@@ -43,7 +43,6 @@ def list_stages(result):
         "cold:failed diagnosis:failed tightened:failed feasible_start:rejected strict_diagnosis:rejected",
         "cold:failed diagnosis:feasible tightened:failed feasible_start:failed devices_held:failed "
         "devices_released:failed strict_diagnosis:feasible relaxed:converged",
-        "warm:failed diagnosis:beyond_emergency_limits rescaled:failed rescaled_retry:failed",
         "cold:failed diagnosis:feasible tightened:failed feasible_start:failed rescaled:converged",
         "cold:failed diagnosis:feasible tightened:failed feasible_start:failed rescaled:failed "
         "strict_diagnosis:feasible relaxed:converged",

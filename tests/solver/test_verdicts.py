@@ -151,8 +151,8 @@ def test_circulating_flow_is_the_cause_with_emergency_limits(tmp_path, load_scal
 
 
 def test_overload_that_a_feeder_could_relieve_is_no_verdict_at_ordinary_prices(tmp_path):
-    grid = create_congested_grid(tmp_path, 10 + 0.3 * 0.8**2, 300)
-    with pytest.raises(ConvergenceError, match=r"within their emergency limits: .*branch\.1"):
+    grid = create_congested_grid(tmp_path, 10 + 0.3 * 0.92**2, 300)
+    with pytest.raises(ConvergenceError, match="the limits can hold"):
         solve_grid(grid, None, process_count=1, options=SolverOptions(iteration_limit=1))
 
 

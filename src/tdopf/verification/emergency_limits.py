@@ -20,7 +20,7 @@ class ExcessRecorder:
     """Lists each exceeded normal limit, and returns the nearest bounds that hold: normal, emergency or infinite."""
 
     def __init__(self, limits: EmergencyLimits) -> None:
-        self._limits = limits
+        self.limits, self.exceeds_emergency_limits = limits, False
         self._rows = RowCollector(EXCESS_SCHEMA)
 
     def get_excesses(self) -> Columns | None:
@@ -30,14 +30,14 @@ class ExcessRecorder:
     def record_voltages(
         self, ports: Elements, voltage_pu: FloatArray, lower: FloatArray, upper: FloatArray
     ) -> tuple[FloatArray, FloatArray]:
-        lowest, highest = np.minimum(lower, self._limits.voltage_min_pu), np.maximum(upper, self._limits.voltage_max_pu)
+        lowest, highest = np.minimum(lower, self.limits.voltage_min_pu), np.maximum(upper, self.limits.voltage_max_pu)
         return (
             self._record_excesses(ports, "voltage_min", voltage_pu, lower, lowest, "pu", TOLERANCE_PU),
             self._record_excesses(ports, "voltage_max", voltage_pu, upper, highest, "pu", TOLERANCE_PU),
         )
 
     def record_currents(self, elements: Elements, current_a: FloatArray, limit_a: FloatArray) -> FloatArray:
-        emergency_a, tolerance_a = self._limits.rating_scale * limit_a, RELATIVE_TOLERANCE * limit_a
+        emergency_a, tolerance_a = self.limits.rating_scale * limit_a, RELATIVE_TOLERANCE * limit_a
         return self._record_excesses(elements, "current_max", current_a, limit_a, emergency_a, "A", tolerance_a)
 
     def _record_excesses(
@@ -55,6 +55,7 @@ class ExcessRecorder:
         if not len(indices := is_exceeded.nonzero()[0]):
             return normal
         exceeds_emergency = sign * (value - emergency) > tolerance
+        self.exceeds_emergency_limits |= bool(exceeds_emergency.any())
         bounds = {"bound": normal, "emergency_bound": emergency, "exceeds_emergency": exceeds_emergency}
         self._rows.add_rows(elements, indices, limit=limit, value=value, unit=unit, **bounds)
         enforced = np.where(is_exceeded, emergency, normal)

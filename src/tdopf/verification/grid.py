@@ -33,6 +33,8 @@ from tdopf.verification.secondary_costs import compute_control_cost
 from tdopf.verification.shortage import check_bus_shedding, compute_penalty_cost
 from tdopf.verification.transmission import check_transmission, compute_transmission_cost
 
+_AVOIDABLE_EMERGENCY = "one is exceeded, but all hold with idle DERs and the present settings at a bus voltage of 1 pu"
+
 
 @dataclass(frozen=True, slots=True)
 class VerificationReport:
@@ -126,6 +128,12 @@ def verify_grid(
     findings, feeder_bus = Findings(None), find_bus_indices(network.buses, header.feeder_bus_numbers)
     max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
     findings.violations += transmission.violations
+    admits_nominal = (network.buses.voltage_min_pu[feeder_bus] <= 1) & (network.buses.voltage_max_pu[feeder_bus] >= 1)
+    feeder_violations += [
+        Violation(check.feeder, "limits", "emergency_limit", None, detail=_AVOIDABLE_EMERGENCY)
+        for check, total, is_admitted in zip(feeder_checks, totals, admits_nominal.tolist(), strict=True)
+        if total.has_avoidable_emergency and is_admitted
+    ]
     cost = compute_transmission_cost(network, solution) + sum(total.der_cost for total in totals)
     secondary = sum(sum_secondary_costs(network, solution, feeder_checks))
     for name, stated, recomputed in (("objective", objective, cost), ("secondary_cost", secondary_cost, secondary)):

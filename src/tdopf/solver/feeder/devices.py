@@ -6,7 +6,7 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.grid import FeederConditions
-from tdopf.solver.feeder.model.formulation import convert_to_control
+from tdopf.solver.feeder.model.formulation import Formulation, convert_to_control
 from tdopf.solver.feeder.model.network import Device
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
@@ -31,6 +31,11 @@ class DeviceRange:
     def find_nearest_position(self, value: float) -> int:
         distances = [abs(each - value) for each in self.values]
         return distances.index(min(distances))
+
+
+def list_device_ranges(formulation: Formulation, conditions: FeederConditions) -> list[DeviceRange]:
+    regulator_count = len(formulation.circuit.regulators)
+    return [DeviceRange(device, conditions, regulator_count) for device in formulation.compiled.devices]
 
 
 def compute_relaxed_move_cost(subproblem: Subproblem) -> float:

@@ -4,19 +4,22 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tdopf.model.arrays import FloatArray
 from tdopf.model.emergency_limits import (
-    EMERGENCY_DISCOUNT_FACTOR,
-    EMERGENCY_PRICE_FACTOR,
     OVERLOAD_DISCOUNT,
     OVERLOAD_UNIT,
     VOLTAGE_EXCESS_UNIT_PU,
     EmergencyLimits,
+    LimitValues,
     compute_voltage_discount,
 )
-from tdopf.solver.feeder.kernels.excesses import GROUP, GROUP_COUNT
+from tdopf.solver.feeder.kernels.excesses import GROUP, KIND_COUNT
 from tdopf.solver.feeder.kernels.layout import Problem, RecordArray
 from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.model.formulation import Formulation
+
+# In a standalone solve, an excess of an emergency limit has these multiples of a normal one's price and discount.
+_EMERGENCY_PRICE_FACTOR, _EMERGENCY_DISCOUNT_FACTOR = 10.0, 8.0
 
 
 class ExcessPricing(NamedTuple):
@@ -28,24 +31,59 @@ NO_PRICING = ExcessPricing(np.zeros(0, GROUP), np.zeros((2, 0), np.float32))
 
 
 def build_pricing(
+    formulation: Formulation,
+    problem: Problem,
+    limits: EmergencyLimits,
+    price_scale: float,
+    affected_mw: tuple[float, FloatArray],
+) -> ExcessPricing:
+    """Return the prices of the normal limits, with the stated emergency limits as constraints.
+
+    ``affected_mw`` is the value of ``AffectedLoads.compute_amounts``.
+    """
+    feeder_mw, weights = affected_mw[0], affected_mw[1] / affected_mw[0]
+    count = len(formulation.compiled.voltage_order)
+    limit_table = np.empty((2, 2 * count + len(formulation.limit_mva)), np.float32)
+    # The bounds of a confined load have no price: without a unit they stay hard in every band.
+    units = np.append(VOLTAGE_EXCESS_UNIT_PU / weights, np.zeros(count - len(weights)))
+    limit_table[0, : 2 * count] = np.tile(units[formulation.compiled.voltage_order], 2)
+    mva = problem.ampacity_scale * formulation.limit_mva
+    limit_table[0, 2 * count :] = CURRENT_LIMIT_SCALE * OVERLOAD_UNIT / np.sqrt(mva)
+    _write_gaps(limit_table[1], formulation, problem, limits.voltage_min_pu, limits.voltage_max_pu, limits.rating_scale)
+    costs = [limits.voltage_price_per_pu_h * VOLTAGE_EXCESS_UNIT_PU * feeder_mw] * 2
+    costs.append(limits.overload_price_per_mvah * OVERLOAD_UNIT)
+    groups = np.zeros(KIND_COUNT, GROUP)
+    groups["unit_cost"] = np.multiply(costs, price_scale / problem.limit_weight)
+    groups["largest_discount"] = [compute_voltage_discount(weights)] * 2 + [OVERLOAD_DISCOUNT]
+    groups["smallest_unit"] = [VOLTAGE_EXCESS_UNIT_PU] * 2 + [np.inf]
+    return ExcessPricing(groups, limit_table)
+
+
+def build_standalone_pricing(
     formulation: Formulation, problem: Problem, limits: EmergencyLimits, price_scale: float
 ) -> ExcessPricing:
-    network = formulation.compiled.network
-    count, (low, high) = len(network.voltage_scale), problem.voltage_bounds
-    limit_table = np.empty((2, 2 * count + len(formulation.limit_mva)), np.float32)
-    unit, gap = limit_table
-    unit[: 2 * count] = VOLTAGE_EXCESS_UNIT_PU
-    unit[2 * count :] = CURRENT_LIMIT_SCALE * OVERLOAD_UNIT / np.sqrt(problem.ampacity_scale * formulation.limit_mva)
-    gap[:count] = np.maximum(low**2 - limits.voltage_min_pu**2, 0.0) / 2
-    gap[count : 2 * count] = np.maximum(limits.voltage_max_pu**2 - high**2, 0.0) / 2
-    gap[2 * count :] = CURRENT_LIMIT_SCALE * (limits.rating_scale**2 - 1) / 2
-    # The bounds of a confined load have no price: without a unit they stay hard in every band.
-    is_hard = np.tile(formulation.compiled.voltage_order >= formulation.own_limit_count, 2)
-    limit_table[:, np.flatnonzero(is_hard)] = [[0.0], [np.inf]]
-    costs = [limits.voltage_price_per_pu_h * VOLTAGE_EXCESS_UNIT_PU] * 2
-    costs.append(limits.overload_price_per_mvah * OVERLOAD_UNIT)
-    weight, groups = problem.limit_weight, np.zeros(GROUP_COUNT, GROUP)
-    groups["unit_cost"] = np.outer([1, EMERGENCY_PRICE_FACTOR], costs).ravel() * (price_scale / weight)
-    discounts = [compute_voltage_discount(formulation.own_limit_count)] * 2 + [OVERLOAD_DISCOUNT]
-    groups["largest_discount"] = np.outer([1, EMERGENCY_DISCOUNT_FACTOR], discounts).ravel()
-    return ExcessPricing(groups, limit_table)
+    """Return prices for the emergency limits too. Every voltage counts as 1 MW, so that a small load is not traded."""
+    normal, table = build_pricing(
+        formulation, problem, limits, price_scale, (1.0, np.ones(formulation.own_limit_count))
+    )
+    emergency = normal.copy()
+    emergency["unit_cost"] *= _EMERGENCY_PRICE_FACTOR
+    emergency["largest_discount"] *= _EMERGENCY_DISCOUNT_FACTOR
+    return ExcessPricing(np.concatenate((normal, emergency)), table)
+
+
+def set_emergency_bounds(
+    pricing: ExcessPricing, formulation: Formulation, problem: Problem, bounds: LimitValues
+) -> None:
+    """Replace the stated emergency limits of ``pricing``, for the next import of an iterate."""
+    order = formulation.compiled.voltage_order
+    low, high = (np.pad(each, (0, len(order) - len(each)))[order] for each in bounds[:2])
+    _write_gaps(pricing.limit_table[1], formulation, problem, low, high, bounds.loading)
+
+
+def _write_gaps(gap: Any, formulation: Formulation, problem: Problem, lowest: Any, highest: Any, loading: Any) -> None:
+    order, (low, high) = formulation.compiled.voltage_order, problem.voltage_bounds
+    by_side = gap[: 2 * len(order)].reshape(2, -1)
+    by_side[0], by_side[1] = np.maximum(low**2 - lowest**2, 0.0) / 2, np.maximum(highest**2 - high**2, 0.0) / 2
+    by_side[:, order >= formulation.own_limit_count] = np.inf
+    gap[by_side.size :] = CURRENT_LIMIT_SCALE * (loading**2 - 1) / 2

@@ -3,10 +3,18 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, IndexArray
+from tdopf.model.emergency_limits import LimitValues
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
 
 _ALL = slice(None)
+
+
+def measure_limit_values(formulation: Formulation, subproblem: Subproblem) -> LimitValues:
+    voltages = np.empty(len(formulation.compiled.voltage_order))
+    voltages[formulation.compiled.voltage_order] = np.abs(compute_limited_voltages(formulation, subproblem))
+    voltages = voltages[: formulation.own_limit_count]
+    return LimitValues(voltages, voltages, np.abs(compute_loadings(subproblem)))
 
 
 def compute_limited_voltages(

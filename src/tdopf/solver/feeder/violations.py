@@ -8,9 +8,9 @@ import numpy as np
 from tdopf.model.arrays import FloatArray, IntegerArray, encode_names
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.model.conditions import get_device_names
-from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.model.emergency_limits import LimitValues
 from tdopf.model.grid import FeederConditions
-from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps
+from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps, list_rating_names
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.feeder.devices import find_held_devices, find_move_limited_devices
 from tdopf.solver.feeder.kernels.layout import Problem
@@ -148,21 +148,20 @@ def _list_currents(
     )
 
 
-def apply_emergency_limits(
-    formulation: Formulation, conditions: FeederConditions, limits: EmergencyLimits
-) -> FeederConditions:
-    """Return ``conditions`` with the emergency limits, widened to admit the power flow at 1 pu and central controls."""
-    reference = Subproblem(formulation, formulation.build_problem(conditions, 0.0), 0.0)
-    reference.start_cold(1.0, 0j, formulation.options.cold_barrier)
-    (voltages, loadings), (low, high) = measure_limits(formulation, reference), reference.problem.voltage_bounds
-    rating_scale = max(limits.rating_scale, (1 + _CURRENT_MARGIN) * loadings.max(initial=0.0))
+def apply_bounds(formulation: Formulation, conditions: FeederConditions, bounds: LimitValues) -> FeederConditions:
+    """Return ``conditions`` with ``bounds`` as its limits. Each rating takes the widest bound of its conductors."""
+    least = float(bounds.loading.min()) if len(bounds.loading) else 1.0
+    rating_scale = conditions.rating_scale
+    if (bounds.loading > least).any():
+        widening = np.ones(len(list_rating_names(formulation.circuit)))
+        np.maximum.at(widening, formulation.compiled.limit_rating, bounds.loading / least)
+        rating_scale = widening if rating_scale is None else widening * rating_scale
     return replace(
         conditions,
-        voltage_min_pu=min(limits.voltage_min_pu, low.min(), voltages.min() - _VOLTAGE_MARGIN_PU),
-        voltage_max_pu=max(limits.voltage_max_pu, high.max(), voltages.max() + _VOLTAGE_MARGIN_PU),
-        port_voltage_limits_pu=None,
+        port_voltage_limits_pu=np.array(bounds[:2]) if len(bounds.voltage_min) else None,
         voltage_margin_pu=0.0,
-        ampacity_scale=rating_scale * conditions.ampacity_scale,
+        ampacity_scale=least * conditions.ampacity_scale,
+        rating_scale=rating_scale,
     )
 
 

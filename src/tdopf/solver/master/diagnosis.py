@@ -59,6 +59,7 @@ class Verdict(NamedTuple):
     ignores_feeder_limits: bool
     # Replaces ``error`` if the transmission network is feasible without the feeders' limits. None if they are equal.
     joint_error: SolveError | None = None
+    has_conflicts: bool = False  # See ``Causes.conflicts``.
 
 
 def _find_certificate(
@@ -100,6 +101,14 @@ def diagnose_case(
     find_certificate = partial(_find_certificate, iterate, observe, ignores_feeder_limits=ignores_feeder_limits)
     if not (certificate := find_certificate(dispatch)):
         return None
+    is_unreachable = (iterate.diagnosis_voltages > 0) & (
+        certificate.feeder_violations > iterate.options.feasibility_tolerance
+    )
+    if is_unreachable.any():  # A feeder that is beyond its emergency limits by itself gets the best voltage there is.
+        voltages = iterate.master.voltage[iterate.attachment.bus_index]
+        iterate.diagnosis_voltages = np.where(is_unreachable, voltages, iterate.diagnosis_voltages)
+        if not (certificate := find_certificate(dispatch)):
+            return None
     options, verdict = iterate.options, _build_verdict(iterate, certificate)
     # A large surplus needs further losses of more than the 1 pu that loss_gain counts.
     is_in_transmission = certificate.master_penalty > certificate.feeder_penalties.sum()
@@ -189,7 +198,8 @@ def _build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict
         candidate = _explain_infeasibility(iterate, certificate, joint_causes, is_joint=True)
         joint_error = candidate if str(candidate) != str(error) else None
     imbalances = iterate.point.softness.balance * iterate.master.y
-    return Verdict(error, certificate, dispatch, imbalances, iterate.weights.ignores_feeder_limits, joint_error)
+    ignores_limits = iterate.weights.ignores_feeder_limits
+    return Verdict(error, certificate, dispatch, imbalances, ignores_limits, joint_error, bool(causes.conflicts))
 
 
 def complete_verdict(
@@ -199,24 +209,23 @@ def complete_verdict(
 
     A search is accurate only relative to its total penalty, so a feeder's violation can hide or distort those of the
     transmission network. They are therefore taken from a search without the feeders' limits. If that finds a feasible
-    point, no feeder's violation is a mere consequence of the transmission network's.
+    point, no feeder's violation is a mere consequence of the transmission network's. With priced limits, the amounts
+    are those that keep the feeders within their emergency limits, so no search omits these.
     """
     error = verdict.error
     if not isinstance(error, InfeasibleError):
         return error
     is_violated = "" in error.violations or verdict.certificate.master_violation > iterate.options.feasibility_tolerance
-    has_violated_feeders = verdict.certificate.feeder_penalties.max(initial=0.0) > verdict.certificate.barrier_penalty
-    involves_feeders = has_violated_feeders if has_priced_limits else verdict.joint_error or any(error.violations)
+    involves_feeders = not has_priced_limits and (verdict.joint_error or any(error.violations))
     if is_violated and involves_feeders and not verdict.ignores_feeder_limits:
         with suppress(ConvergenceError):
             if own_verdict := diagnose_case(iterate, observe, verdict.dispatch, ignores_feeder_limits=True):
                 own_error = complete_verdict(iterate, observe, own_verdict, has_priced_limits=has_priced_limits)
                 if isinstance(own_error, InfeasibleError) and (limits := own_error.violations.get("")):
                     return _set_transmission_limits(error, limits)
-            elif verdict.joint_error and not has_priced_limits:
+            elif verdict.joint_error:
                 verdict = verdict._replace(error=verdict.joint_error)
     error = correct_imbalances(iterate, observe, verdict)
-    verdict = verdict._replace(ignores_feeder_limits=verdict.ignores_feeder_limits or has_priced_limits)
     return add_independent_causes(iterate, observe, verdict, error)
 
 
@@ -294,6 +303,7 @@ def add_independent_causes(
                 ),
             )
             iterate.iteration_count, iterate.assumes_collapse = previous.iteration_count, previous.assumes_collapse
+            iterate.diagnosis_voltages = previous.diagnosis_voltages
             certificate = _find_certificate(
                 iterate, observe, verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits
             )

@@ -71,7 +71,7 @@ def _run_attempt(
 ) -> tuple[float, BoolArray]:
     """Return the total cost, which is infinite after a failure, and which feeders should try their next argument."""
     bus_index, is_confined = iterate.attachment.bus_index, np.zeros(len(arguments), bool)
-    exceeded_counts = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT].copy()
+    exceeded_counts, relaxed_cost = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT].copy(), compute_total_cost(iterate)
     try:
         while has_loads_on_jumps(iterate):  # A confined port stays confined, so this ends.
             is_confined |= iterate.replies[:, Reply.JUMP_PORT_COUNT] > 0
@@ -83,6 +83,8 @@ def _run_attempt(
         is_failing &= is_confined
         return math.inf, is_failing if is_failing.any() else is_confined
     has_new_excess = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > exceeded_counts
+    if exceeded_counts.any():  # The result is degraded anyway, and no side is cheaper than the unconfined solution.
+        has_new_excess &= compute_total_cost(iterate) - relaxed_cost > options.side_search_gain * abs(relaxed_cost)
     needs_retry = is_confined & np.isin(bus_index, bus_index[has_new_excess])
     if has_new_excess.any() and not (needs_retry.any() or exceeded_counts.any()):  # The cause is on another bus.
         needs_retry = is_confined

@@ -30,12 +30,14 @@ from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import accumulate_sum
 
 KIND_COUNT = 3  # Lower voltage, upper voltage and current limits.
-GROUP_COUNT = 2 * KIND_COUNT  # The normal limits of each kind, then the emergency limits.
+# The normal limits of each kind, then the emergency limits. Without those groups, they are constraints.
+GROUP_COUNT = 2 * KIND_COUNT
 GROUP = np.dtype(
     [
         ("band", np.float64),
         ("unit_cost", np.float64),  # Divided by Problem.limit_weight, like the duals.
         ("largest_discount", np.float64),  # A power of two.
+        ("smallest_unit", np.float64),  # A first excess is sized for a limit with this unit. It may be infinite.
         ("start", np.int32),  # The group's inequalities.
         ("end", np.int32),
     ],
@@ -94,14 +96,16 @@ def write_pricing(arrays: PackedArrays, groups: RecordArray, limit_table: NDArra
         pricing[UNIT, index], pricing[EMERGENCY_GAP, index] = limit_table[0, limit], limit_table[1, limit]
     position, end = 0, first + len(iterate.monitored)
     for kind in range(KIND_COUNT):
-        normal, emergency = groups[kind], groups[KIND_COUNT + kind]
-        normal.start, emergency.start = first + count_monitored(arrays, kind * count), end + position
+        normal, start, is_priced = groups[kind], end + position, len(groups) > KIND_COUNT
+        normal.start = first + count_monitored(arrays, kind * count)
         normal.end = end if kind == KIND_COUNT - 1 else first + count_monitored(arrays, (kind + 1) * count)
         while position < len(rows) and rows[position] < normal.end:
             row, own = rows[position], end + position
             pricing[UNIT, own], pricing[EMERGENCY_GAP, own] = pricing[UNIT, row], pricing[EMERGENCY_GAP, row]
             pricing[EMERGENCY_GAP, row], position = np.inf, position + 1
-        emergency.end = end + position
+        if is_priced:
+            emergency = groups[KIND_COUNT + kind]
+            emergency.start, emergency.end = start, end + position
     for group in groups:
         if group.band:
             _apply_band(arrays, group)
@@ -115,6 +119,15 @@ def _compute_relative_price(arrays: PackedArrays, group: Record) -> float:
     for index in range(len(dual)):
         total = accumulate_sum(total, (dual[index] * unit[index]) ** 2)
     return math.sqrt(total) / group.unit_cost
+
+
+@compile_subroutine
+def _compute_mean_weight(arrays: PackedArrays, group: Record, relative_price: float) -> float:
+    """Return ``smallest_unit`` over the unit of the limits that have the group's duals, but at most 1."""
+    iterate, total = unpack_arrays(arrays)[2], 0.0
+    for index in range(group.start, group.end):
+        total += iterate.dual[index] ** 2 * (iterate.pricing[UNIT, index] > 0)
+    return min(group.smallest_unit * math.sqrt(total) / (relative_price * group.unit_cost), 1.0)
 
 
 @compile_in_place
@@ -152,7 +165,10 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     tolerance = 2 * (options.band_hysteresis if barrier < options.rounding_barrier else 1.0)
     price = _compute_relative_price(arrays, group)
     first_excess = min(options.first_excess_per_root_barrier * math.sqrt(barrier), 1.0)
-    if revision == Revision.RELEASE and not band and price > 1:
+    is_released = revision == Revision.RELEASE or (revision == Revision.ADAPT and barrier <= options.release_barrier)
+    if not band and price > 1:
+        first_excess *= _compute_mean_weight(arrays, group, price)
+    if is_released and not band and price > 1:
         return first_excess
     ratio = _compute_ideal_band(group, band * price) / band if band else price / options.holding_price_factor
     is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / 2

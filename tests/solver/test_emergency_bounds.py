@@ -1,0 +1,171 @@
+"""Nothing outside a feeder takes it beyond its emergency limits, or further beyond them than it is by itself."""
+
+from dataclasses import replace
+
+import pytest
+
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU, ALLOWANCE_RELATIVE_MARGIN
+from tdopf.solver.interface import InfeasibleError
+from testbed.grids import write_grid_directory
+from tests.solver.test_excess_prices import read_rows
+
+CAPACITY_MW = 100
+TRANSMISSION = f"""mpc.version = '2';
+mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 {{1}} {{0}}; 2 1 50 0 0 0 1 1 0 138 1 1.1 0.85];
+mpc.gen = [1 0 0 100 -100 1 100 1 {CAPACITY_MW} 0];
+mpc.branch = [1 2 0 0.01 0 0 0 0 0 0 1 -360 360];
+mpc.gencost = [2 0 0 2 30 0];
+"""
+FEEDER = """New Circuit.example basekv=12.47 bus1=head mvasc3=5000 mvasc1=5000
+New Transformer.head buses=[head top] kvs=[12.47 12.47] kvas=[30000 30000] xhl=0.1 %loadloss=0.01
+New Line.trunk bus1=top bus2=town r1={ohms} x1={ohms} r0={ohms} x0={ohms} c1=0 c0=0 length=1 normamps={amps}
+New Load.town bus1=town kv=12.47 kw=6000 kvar=1000 model=2
+{commands}
+Set VoltageBases=[12.47]
+CalcVoltageBases
+"""
+REGULATOR = "New RegControl.head transformer=head winding=2 vreg=120 ptratio=60 band=2"
+CAPACITOR = """New Capacitor.bank bus1=town kv=12.47 kvar=3000
+New CapControl.bank capacitor=bank element=line.trunk type=voltage ptratio=60 on=118 off=130"""
+INVERTER = "New PVSystem.roof bus1=town kv=12.47 pmpp=10 kva=6000"
+PLANT = "New Generator.plant bus1=town kv=12.47 kw=15000 pf=1"
+PUMP = "New Load.pump bus1=town kv=12.47 kw=3000 pf=1 vminpu=0.6"
+FIXED_BUS, FREE_BUS = (1, 1), (0.85, 1.05)
+SHORTAGES = [{}, {"shortage": {"lost_load_price_per_mwh": 10_000}}, {"shortage": {"lost_load_price_per_mwh": 200_000}}]
+
+
+def create_grid(directory, bus_limits, commands="", ohms=0.3, amps=2000, **settings):
+    (directory / "case.m").write_text(TRANSMISSION.format(*bus_limits))
+    (directory / "f.dss").write_text(FEEDER.format(commands=commands, ohms=ohms, amps=amps))
+    settings |= {"optimize_discrete_controls": True, "max_tap_moves": 32}
+    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25, "voltage_price_per_pu_h": 1e4}
+    rows = [{"feeder": "f", "bus": 2, "model": "f.dss"}]
+    write_grid_directory(directory, "case.m", rows, emergency_limits=limits, **settings)
+    return read_grid_directory(directory, process_count=1)
+
+
+def solve_load(solver, load_mw):
+    """Return the result at that load of bus 2, and the MW that it sheds; or None and the deficit of the verdict."""
+    try:
+        files = solver.solve_forecast(parse_forecast(f"element,p_mw\nbus.2,{load_mw}\n".encode(), solver.index))
+    except InfeasibleError as error:
+        limits = error.violations[""]
+        return None, limits.value[limits.limit == b"p_balance"].sum()
+    return files, sum(row["p_mw"] for row in read_rows(files, "shedding.parquet"))
+
+
+def find_worst_row(files, limit):
+    rows = [row for row in read_rows(files) if row["limit"] == limit]
+    return max(rows, key=lambda row: abs(row["value"] / row["bound"] - 1))
+
+
+MIXED_LOADS = f"Edit Load.town bus1=top kw=9000\n{PUMP}"
+HEALTHY_FEEDERS = [
+    pytest.param(FREE_BUS, {}, "voltage_min", id="bus_voltage"),
+    pytest.param(FIXED_BUS, {"commands": REGULATOR}, "voltage_min", id="tap"),
+    pytest.param(FIXED_BUS, {"commands": INVERTER, "ohms": 1.5}, "voltage_min", id="reactive_power"),
+    pytest.param(FIXED_BUS, {"commands": PLANT, "amps": 200}, "current_max", id="export"),
+    pytest.param(FREE_BUS, {"commands": MIXED_LOADS, "amps": 120}, "current_max", id="current_by_bus_voltage"),
+]
+
+
+@pytest.mark.parametrize(("bus_limits", "feeder", "limit"), HEALTHY_FEEDERS)
+def test_deficit_is_what_keeps_the_feeder_within_its_emergency_limits(tmp_path, bus_limits, feeder, limit):
+    # Only the verdict has fractional taps, and one step changes the draw by 0.07 MW.
+    tolerance_mw = 0.07 if feeder.get("commands") == REGULATOR else 0.002
+    with LocalSolver(create_grid(tmp_path, bus_limits, **feeder), 1) as solver:
+        files, deficit_mw = solve_load(solver, 110)
+        assert files is None
+        files = solve_load(solver, 110 - deficit_mw - tolerance_mw)[0]
+        row = find_worst_row(files, limit)
+        assert not any(row["exceeds_emergency"] for row in read_rows(files))
+        assert row["value"] == pytest.approx(row["emergency_bound"], rel=0.01)
+        assert solve_load(solver, 110 - deficit_mw + 0.1) == (None, pytest.approx(0.1, abs=0.01))  # A warm start.
+
+
+@pytest.mark.parametrize("settings", SHORTAGES[1:])
+@pytest.mark.parametrize(("bus_limits", "feeder", "limit"), HEALTHY_FEEDERS)
+def test_load_is_shed_before_an_emergency_limit_is_exceeded(tmp_path, bus_limits, feeder, limit, settings):
+    with LocalSolver(create_grid(tmp_path, bus_limits, **feeder, **settings), 1) as solver:
+        for load_mw in (110, 112, 50, 110):
+            files, shed_mw = solve_load(solver, load_mw)
+            assert (shed_mw > 0) == (load_mw > CAPACITY_MW)
+            assert not any(row["exceeds_emergency"] for row in read_rows(files))
+
+
+def test_shortage_does_not_open_a_capacitor_that_an_emergency_limit_needs(tmp_path):
+    with LocalSolver(create_grid(tmp_path, FIXED_BUS, CAPACITOR, ohms=3, **SHORTAGES[2]), 1) as solver:
+        files, shed_mw = solve_load(solver, 100)
+    assert shed_mw > 1
+    assert [row["setting"] for row in read_rows(files, "devices.parquet")] == [1]
+    assert not any(row["exceeds_emergency"] for row in read_rows(files))
+
+
+@pytest.mark.parametrize("settings", SHORTAGES)
+@pytest.mark.parametrize(
+    ("bus_limits", "feeder", "limit"),
+    [
+        (FREE_BUS, {"ohms": 5}, "voltage_min"),
+        ((0.96, 0.97), {"ohms": 5}, "voltage_min"),
+        (FIXED_BUS, {"commands": REGULATOR, "ohms": 7}, "voltage_min"),
+    ],
+    ids=["bus_voltage", "low_supply", "tap"],
+)
+def test_shortage_does_not_deepen_an_unavoidable_excess(tmp_path, bus_limits, feeder, limit, settings):
+    with LocalSolver(create_grid(tmp_path, bus_limits, **feeder, **settings), 1) as solver:
+        files = solve_load(solver, 50)[0]
+        ordinary, draw_mw = find_worst_row(files, limit), read_rows(files, "boundaries.parquet")[0]["p_mw"]
+        assert ordinary["exceeds_emergency"]
+        for shortfall_mw, warm_start in ((0.2, solver.warm_start), (0.2, None), (5, None)):
+            solver.warm_start = warm_start
+            files, deficit_mw = solve_load(solver, CAPACITY_MW - draw_mw + shortfall_mw)
+            assert deficit_mw == pytest.approx(shortfall_mw, abs=0.07)
+            assert not files or find_worst_row(files, limit)["value"] >= ordinary["value"] - 2 * ALLOWANCE_MARGIN_PU
+
+
+@pytest.mark.parametrize("settings", SHORTAGES)
+def test_shortage_does_not_raise_an_unavoidable_overload(tmp_path, settings):
+    """The line carries a constant power, and the regulator could reduce the draw of the other load."""
+    commands = f"{REGULATOR}\nEdit Load.town bus1=top\n{PUMP}"
+    with LocalSolver(create_grid(tmp_path, FIXED_BUS, commands, amps=50, **settings), 1) as solver:
+        files = solve_load(solver, 50)[0]
+        ordinary, draw_mw = find_worst_row(files, "current_max"), read_rows(files, "boundaries.parquet")[0]["p_mw"]
+        files, deficit_mw = solve_load(solver, CAPACITY_MW - draw_mw + 0.4)
+    assert deficit_mw > 0.2
+    assert not files or find_worst_row(files, "current_max")["value"] <= ordinary["value"] * (
+        1 + ALLOWANCE_RELATIVE_MARGIN
+    )
+
+
+def test_unavoidable_overload_permits_no_undervoltage(tmp_path):
+    commands = f"Edit Load.town bus1=top\n{PUMP.replace('3000', '100 model=2')}"
+    with LocalSolver(create_grid(tmp_path, FREE_BUS, commands, amps=1, **SHORTAGES[2]), 1) as solver:
+        files = solve_load(solver, 100)[0]
+    assert find_worst_row(files, "current_max")["exceeds_emergency"]
+    assert find_worst_row(files, "voltage_min")["value"] == pytest.approx(0.9, abs=1e-6)
+
+
+def test_feeder_without_a_limited_voltage_has_a_verdict(tmp_path):
+    """The reactor has no second bus, so it connects the head to ground."""
+    grid = create_grid(tmp_path, FIXED_BUS, "New Reactor.fault bus1=head r=0.001 x=0.001")
+    assert not len(grid.feeders[0].circuit.voltage_limits.port)
+    with pytest.raises(InfeasibleError, match="deficit"):
+        solve_grid(grid, None, process_count=1)
+
+
+def test_release_check_refuses_an_emergency_excess_that_the_idle_feeder_avoids(tmp_path):
+    grid = create_grid(tmp_path, FREE_BUS)
+    limits = grid.header.settings.emergency_limits
+    wider = replace(grid.header.settings, emergency_limits=replace(limits, voltage_min_pu=0.8))
+    with LocalSolver(replace(grid, header=replace(grid.header, settings=wider)), 1) as solver:
+        forecast = parse_forecast(b"element,p_mw\nbus.2,95.4\n", solver.index)
+        files = solver.solve_forecast(forecast)
+    assert find_worst_row(files, "voltage_min")["value"] < 0.89
+    assert ("f", "emergency_limit") in {
+        (each.feeder, each.limit) for each in verify_result(grid, forecast, files).violations
+    }
