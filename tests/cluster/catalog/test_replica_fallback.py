@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from tdopf.api.types import PolicyUpdate
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
@@ -89,7 +90,8 @@ async def test_replica_that_missed_a_retention_period_is_not_used(grid):
         await read_applied_revision(grid),
     )
     gateway = SimpleNamespace(catalog=grid.catalog, context=grid.context)
-    await update_policy(gateway, grid.name, PolicyUpdate(result_retention_seconds=1e-6))
+    request = make_mocked_request("PATCH", "/", {"If-Match": "tag"})  # The dispatcher checks its value.
+    await update_policy(gateway, request, grid.name, PolicyUpdate(result_retention_seconds=1e-6))
     with isolate_finder(grid, revision) as finder, pytest.raises(EtcdUnavailableError):
         await finder.find_case(grid.name, case.case_id)
     with isolate_finder(grid, await read_applied_revision(grid)) as finder:
