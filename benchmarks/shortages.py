@@ -51,7 +51,10 @@ def run_chain(path: Path, stress: str, options: argparse.Namespace) -> dict[str,
 
     base = solve_transmission(network, shortage=policy)
     stressed = stress_network(network, base.solution, stress, rng)
+    is_compared = len(network.buses.number) <= options.ipopt_buses
     if (new := solve_step("new", stressed, base)) is base:
+        if is_compared and solve_with_ipopt(f"{path.stem} {stress}", stressed, policy):
+            print(f"{path.stem} {stress}: Ipopt has a solution", flush=True)
         return values
     if not (penalty := compute_checked_penalty(stressed, new.solution, policy)):
         solve_step("plain", stressed, base, None)
@@ -59,16 +62,21 @@ def run_chain(path: Path, stress: str, options: argparse.Namespace) -> dict[str,
     factor = rng.normal(rng.uniform(0.99, 1.01), 0.01, len(network.buses.number))
     solve_step("ended", network, solve_step("continuing", scale_loads(stressed, factor), new))
     solve_step("cold", stressed)
-    if len(network.buses.number) <= options.ipopt_buses:
+    if is_compared:
         values |= compare_with_ipopt(f"{path.stem} {stress}", stressed, policy, new, penalty)
     return values
 
 
-def compare_with_ipopt(label, network, policy, result, penalty) -> dict[str, float]:
+def solve_with_ipopt(label, network, policy):
     try:
-        expected = solve_monolithic(network, shortage=policy, max_wall_time=60.0)
+        return solve_monolithic(network, shortage=policy, max_wall_time=60.0)
     except IpoptError as error:
         print(f"{label} Ipopt: {error}", flush=True)
+        return None
+
+
+def compare_with_ipopt(label, network, policy, result, penalty) -> dict[str, float]:
+    if not (expected := solve_with_ipopt(label, network, policy)):
         return {}
     prices, expected_prices = result.solution.price_per_mwh, expected.transmission.price_per_mwh
     total = (result.statistics.objective + penalty) / (expected.objective + expected.penalty_cost) - 1
@@ -78,7 +86,8 @@ def compare_with_ipopt(label, network, policy, result, penalty) -> dict[str, flo
         "price": np.nanmax(abs(prices - expected_prices) / np.maximum(abs(expected_prices), 100.0), initial=0.0),
     }
     if max(abs(total), differences["objective"]) > 1e-5 or differences["price"] > 0.01:
-        print(f"{label}: costs {total:+.1e} more than Ipopt's solution; {differences}", flush=True)
+        details = ", ".join(f"{name} {value:.1e}" for name, value in differences.items())
+        print(f"{label}: {'dearer' if total > 0 else 'cheaper'} than Ipopt's solution: {details}", flush=True)
     return differences
 
 

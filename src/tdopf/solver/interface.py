@@ -86,6 +86,7 @@ class MasterResult:
     statistics: SolveStatistics
     warm_start: bytes  # For the next solve; still safe to pass after an outage or a model change.
     add_prices: Callable[[TransmissionSolution], TransmissionSolution]
+    penalty: float = 0.0  # $/h, of the master's shed load and overloads. The objective omits it.
 
     @cached_property
     def solution(self) -> TransmissionSolution:

@@ -1,4 +1,4 @@
-"""A search over the parts of capability curves that are not convex, after a solve has failed.
+"""A search over the parts of capability curves that are not convex, after a solve has failed or has shed load.
 
 A run sees only the edge at a machine's present P, so its failure says nothing about the rest of such a curve. Each node
 of this search has narrower ranges of P, and replaces the curves by their convex hulls over those ranges. If that
@@ -32,13 +32,31 @@ def solve_with_curve_branching(
 ) -> MasterResult:
     """Return ``solve_network(network)``. Raise ``InfeasibleError`` only if every part of the curves is infeasible."""
     try:
-        return solve_network(network)
+        result = solve_network(network)
     except (InfeasibleError, ConvergenceError) as error:
         violations = error.violations if isinstance(error, InfeasibleError) else {}
         is_due_to_feeder = any(name and not limits.is_avoidable for name, limits in violations.items())
         if is_due_to_feeder or not _compute_hulls(network.generators, _TOLERANCE_PU * network.base_mva):
             raise
         return _search_parts(solve_network, network, error, node_limit)
+    if result.unpriced_solution.shed_mva is None or not _has_binding_reflex_side(network, result.unpriced_solution):
+        return result
+    return _search_parts(solve_network, network, ConvergenceError(), _IMPROVEMENT_NODE_LIMIT, _get_total_cost(result))
+
+
+def _get_total_cost(result: MasterResult) -> float:
+    return result.statistics.objective + result.penalty
+
+
+def _has_binding_reflex_side(network: TransmissionNetwork, solution: TransmissionSolution) -> bool:
+    """Return whether a machine's Q is on a side of its curve that is not convex, and so differs from its hull."""
+    curves, distance_mvar = network.generators.curve_points or {}, _BINDING_DISTANCE_PU * network.base_mva
+    for row, hull in _compute_hulls(network.generators, _TOLERANCE_PU * network.base_mva).items():
+        gaps = np.abs(hull[:, 1:].T - interpolate_curve(curves[row], hull[:, 0])).max(axis=1)
+        margins = np.abs(solution.generator_q_mvar[row] - interpolate_curve(curves[row], solution.generator_p_mw[row]))
+        if ((margins < distance_mvar) & (gaps > distance_mvar)).any():
+            return True
+    return False
 
 
 def has_feasible_curve_part(solve_network: NetworkSolver, network: TransmissionNetwork) -> bool:
@@ -54,10 +72,14 @@ def _search_parts(
     network: TransmissionNetwork,
     error: InfeasibleError | ConvergenceError,
     node_limit: int,
+    best_cost: float = np.inf,
 ) -> MasterResult:
-    """Search depth first. A solution at which a split binds is kept only if no other part has a cheaper minimum."""
+    """Search depth first. A solution at which a split binds is kept only if no other part has a cheaper minimum.
+
+    ``best_cost`` is that of a solution of ``network`` itself, if it has one.
+    """
     own, tolerance_mvar = network.generators, _TOLERANCE_PU * network.base_mva
-    nodes, is_undecided, best_cost, best_network = [own], False, np.inf, None
+    nodes, is_undecided, best_network = [own], False, network if best_cost < np.inf else None
     while nodes and node_limit:
         node, node_limit = nodes.pop(), node_limit - 1
         hulls = _compute_hulls(node, tolerance_mvar)
@@ -70,13 +92,13 @@ def _search_parts(
         except ConvergenceError:
             is_undecided = True
             continue
-        if result.statistics.objective >= best_cost:
+        if _get_total_cost(result) >= best_cost:
             continue
         solution = result.unpriced_solution
         if children := list(_split_node(node, hulls, solution, tolerance_mvar)):
             nodes += [child for child in children if _has_operating_point(child, own, tolerance_mvar)]
         elif _has_binding_split(node, own, solution.generator_p_mw, _BINDING_DISTANCE_PU * network.base_mva):
-            best_cost, best_network = result.statistics.objective, relaxed
+            best_cost, best_network = _get_total_cost(result), relaxed
             node_limit = min(node_limit, _IMPROVEMENT_NODE_LIMIT)
         else:
             return result

@@ -7,19 +7,28 @@ never has these variables, and a shortage gets them in the middle of its run.
 from collections.abc import Sequence
 from dataclasses import replace
 
+import numpy as np
+
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.master.prices import collect_multipliers
 from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.constraints.catalog import add_shortage_families
 from tdopf.solver.transmission.constraints.priced import PricedVariables
-from tdopf.solver.transmission.problem import compute_max_norm
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 
 def has_shortage_prices(iterate: CoupledIterate) -> bool:
-    """Return whether a bus price of a running ``iterate`` is far above any offer."""
-    return compute_max_norm(iterate.master.y) > iterate.weights.cost * iterate.options.shortage_trigger_price
+    """Return whether one more MW at some bus, at the power factor of its load, costs far more than any offer."""
+    prices, load = iterate.master.y, iterate.problem.formulation.load
+    q_per_p = np.divide(load.imag, load.real, out=np.zeros(len(load)), where=load.real > 0)
+    largest_price = (prices[:, 0] + q_per_p * prices[:, 1]).max()
+    return bool(largest_price > iterate.weights.cost * iterate.options.shortage_trigger_price)
+
+
+def has_surplus_prices(iterate: CoupledIterate) -> bool:
+    """Return whether the bus price of the largest magnitude is negative."""
+    return bool(-iterate.master.y.min() > iterate.master.y.max())
 
 
 def exceeds_shortage_prices(iterate: CoupledIterate, policy: ShortagePolicy) -> bool:
@@ -32,16 +41,16 @@ def exceeds_shortage_prices(iterate: CoupledIterate, policy: ShortagePolicy) -> 
     )
 
 
-def choose_shortage_weight(iterate: CoupledIterate, policy: ShortagePolicy, scaled_price: float) -> float:
-    """Return the cost weight at which lost load costs ``scaled_price``."""
+def choose_shortage_weight(iterate: CoupledIterate, policy: ShortagePolicy) -> float:
+    """Return the cost weight at which lost load costs ``scaled_lost_load_price``."""
     price = iterate.nominal_cost_scale * iterate.problem.network.base_mva * policy.lost_load_price_per_mwh
-    return max(scaled_price / price, iterate.options.scarcity_cost_weight)
+    return max(iterate.options.scaled_lost_load_price / price, iterate.options.scarcity_cost_weight)
 
 
 def continue_with_shortage(iterate: CoupledIterate, policy: ShortagePolicy, policies: Sequence[DevicePolicy]) -> None:
     """Recenter the running ``iterate`` in the problem with the priced variables of ``policy``."""
     options, master = iterate.options, iterate.master
-    weight = min(choose_shortage_weight(iterate, policy, options.scaled_lost_load_price), iterate.weights.cost)
+    weight = min(choose_shortage_weight(iterate, policy), iterate.weights.cost)
     ratio, barrier = weight / iterate.weights.cost, max(iterate.barrier, options.shortage_barrier)
     stored = export_iterate(iterate.problem, replace(master, y=ratio * master.y, z=ratio * master.z))
     problem = iterate.permit_shortage(policy)
