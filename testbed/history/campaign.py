@@ -45,6 +45,7 @@ _WORKLOAD_CLASSES = {
 # Garbage collection runs during the faults and the backups.
 _SETTINGS = {"coordinator": {"garbage_collection_interval_seconds": 10.0, "garbage_grace_seconds": 30.0}}
 _MAX_CLIENT_DELAY_SECONDS = 0.6
+_CONCURRENT_IMPORTS = 3  # Below a gateway's max_concurrent_imports.
 
 
 @dataclass
@@ -90,8 +91,7 @@ class _Campaign:
         self.faults: list[Fault] = []
         self.outages: list[tuple[float, float]] = []
         self.backups: list[Backup] = []
-        # Generating a grid runs the OpenDSS engine, which can crash outside the main thread.
-        self.workloads = {name: self._create_workload(name) for name in _WORKLOAD_CLASSES}
+        self.workloads = self._create_workloads()
         self.studies = cast(workloads.StudyWorkload, self.workloads["study_grid"])
         cycles = {name: workload.run_cycle for name, workload in self.workloads.items()} | {"backup": self._take_backup}
         self._writers = [_Client(cycle, self._derive_generator(f"{name}-delay")) for name, cycle in cycles.items()]
@@ -99,9 +99,14 @@ class _Campaign:
     def _derive_generator(self, name: str) -> random.Random:
         return random.Random(f"{self._seed}-{name}")
 
-    def _create_workload(self, name: str) -> workloads.Workload:
-        audit = LocalAudit(self._deployment, self._directory / name, feeder_count=3)
-        return _WORKLOAD_CLASSES[name](audit, self._derive_generator(name))
+    def _create_workloads(self) -> dict[str, workloads.Workload]:
+        # Generating a grid runs the OpenDSS engine, which can crash outside the main thread.
+        audits = (LocalAudit(self._deployment, self._directory / name, feeder_count=3) for name in _WORKLOAD_CLASSES)
+        with ThreadPoolExecutor(_CONCURRENT_IMPORTS) as executor:
+            return {
+                name: _WORKLOAD_CLASSES[name](audit, self._derive_generator(name))
+                for name, audit in zip(_WORKLOAD_CLASSES, executor.map(LocalAudit.prepare_grid, audits), strict=True)
+            }
 
     def _take_backup(self) -> None:
         attempt = partial(try_backup, self._deployment, self._directory / "backup")

@@ -29,8 +29,12 @@ class LocalAudit(Recorder):
         tables = [path.read_bytes() for path in sorted(grid_directory.glob("forecasts/*"))]
         history = History(directory / "history")
         super().__init__(history, cluster.urls, cluster.tokens.admin, self.grid_name, tables, self._ca_file)
+
+    def prepare_grid(self):
+        """Add the grid and solve its reference cases. Unlike the constructor, this may run in any thread."""
         self.add_grid()
         self.record_reference()
+        return self
 
     def add_grid(self, retried_errors=()):
         """Add the grid with the Python client, and record all of its attempts as one event."""

@@ -23,7 +23,7 @@ def test_guarantees_hold_under_kills_and_pauses(tmp_path):
     faults = list(itertools.product(ROLES, ("kill", "pause")))
     generator.shuffle(faults)
     with start_cluster(tmp_path, worker_count=3) as cluster:
-        audit = LocalAudit(cluster, tmp_path, table_count=4)
+        audit = LocalAudit(cluster, tmp_path, table_count=4).prepare_grid()
         with audit.record_load(SEED, reader_count=2):
             for role, action in faults:
                 name = generator.choice(cluster.get_node_names(role))

@@ -29,7 +29,7 @@ def cluster(tmp_path_factory, switch_directory):
 
 @pytest.fixture
 def audit(cluster, tmp_path):
-    return LocalAudit(cluster, tmp_path)
+    return LocalAudit(cluster, tmp_path).prepare_grid()
 
 
 @pytest.mark.parametrize("bug", ["stale_reply", "old_linearization"])
