@@ -1,5 +1,7 @@
 """What clients see of a name that is used again, and of a grid that etcd has lost data of."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 from testbed.cluster import wait_until
 from testbed.service import FEEDER_ROWS, encode_forecast, format_interval, publish_forecast, run_tdopf, write_grid
 
@@ -22,7 +24,11 @@ def test_upload_that_spans_a_deletion_is_refused(client, http, grid, tmp_path):
         yield encode_forecast()
         yield b"\n" * (32 << 20)  # More than the sockets buffer, so the handler has read the grid when this is sent.
         client.delete_grid(grid)
-        client.add_grid(write_grid(tmp_path / "successor", grid, FEEDER_ROWS[:1]))
+        with ThreadPoolExecutor(1) as executor:
+            addition = executor.submit(client.add_grid, write_grid(tmp_path / "successor", grid, FEEDER_ROWS[:1]))
+            while wait([addition], timeout=1).not_done:
+                yield b"\n"  # A slow import must not exceed the gateway's idle timeout for a body.
+        addition.result()
 
     reply = http.put(f"/v1/grids/{grid}/forecasts/{format_interval(0)}", content=iterate_body())
     assert reply.status_code == 404 and "was deleted" in reply.text
