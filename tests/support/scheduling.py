@@ -16,7 +16,7 @@ from xdist.scheduler import LoadGroupScheduling
 DURATIONS_PATH = Path(__file__).parents[1] / "durations.json"
 CLUSTER_DIRECTORIES = ("tests/api/", "tests/cluster/", "tests/deploy/", "tests/service/")
 DEFAULT_SECONDS = 30.0  # For a test without a record. Too early a start costs less than too late a one.
-QUICK_SECONDS = 3.0
+QUICK_SECONDS = 2.0
 LOW_PRIORITY_STRIDE = 4
 LOW_PRIORITY_NICENESS = 10  # At 19, a test on a saturated machine could starve until its timeout.
 
