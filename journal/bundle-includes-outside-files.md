@@ -15,7 +15,10 @@
 The check uses each file's target after symbolic links, and runs in the script reader, so `grid check`, `solve` and `grid add` give the same
 message. A gateway does not repeat it: a bundle has no links, and its files are already uploaded.
 
-**Cost.** A `grid.toml` that names a transmission model or a table elsewhere needs `data_roots`. A model can still upload other `.dss` files and
+The first version also refused a transmission model or a table that `grid.toml` names elsewhere. That broke documented grids for no gain: the user
+names that file, and it must parse as what it is named for.
+
+**Cost.** A model can still upload other `.dss` files and
 the data files beside them.
 
 **Test.** `tests/formats/grid/test_readable_directories.py`.

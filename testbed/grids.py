@@ -1,7 +1,6 @@
 """Fixture feeders, and builders of grid directories from them and from the public data."""
 
 import csv
-import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -43,16 +42,9 @@ def write_csv(path, rows):
         writer.writerows(rows)
 
 
-def _copy_into(directory, path):
-    """Return the name of the copy. Unlike ``data_roots``, that suits the earlier releases that benchmarks compare."""
-    return shutil.copyfile(path, directory / f"copy_of_{path.name}").name
-
-
 def write_grid_directory(directory, transmission=SMALL_TRANSMISSION, feeder_rows=(), der_cost_rows=(), **settings):
     """Write a grid directory from rows given as dictionaries; ``settings`` are further keys of grid.toml."""
     directory.mkdir(parents=True, exist_ok=True)
-    if not (directory / transmission).resolve().is_relative_to(directory.resolve()):
-        transmission = _copy_into(directory, directory / transmission)
     configuration = {"name": "test", "transmission": str(transmission)}
     for key, rows in (("feeders", feeder_rows), ("der_costs", der_cost_rows)):
         if rows:
@@ -116,8 +108,5 @@ def write_itd_grid(case, directory):
         voltage_max_pu=1.1,
         ampacity_scale=1.5,
         secondary_cost_scale=0,
-        powermodels_itd={
-            "boundary": _copy_into(directory, case.boundary),
-            "models": [model.name for model in case.models],
-        },
+        powermodels_itd={"boundary": str(case.boundary), "models": [model.name for model in case.models]},
     )

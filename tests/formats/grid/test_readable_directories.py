@@ -77,17 +77,16 @@ def test_symbolic_link_to_another_directory_is_refused(tmp_path, link, target, c
 
 
 @pytest.mark.parametrize("is_link", [False, True])
-@pytest.mark.parametrize("name", [f"copy_of_{SMALL_TRANSMISSION.name}", "feeders.csv"])
-def test_transmission_model_or_table_in_another_directory_needs_a_root(tmp_path, name, is_link):
-    directory = write_grid(tmp_path)
+@pytest.mark.parametrize("name", ["network.m", "feeders.csv"])
+def test_transmission_model_or_table_that_the_grid_names_may_be_anywhere(tmp_path, name, is_link):
+    directory = write_grid(tmp_path, transmission="network.m")
+    shutil.copyfile(SMALL_TRANSMISSION, directory / "network.m")
     configuration, path = (directory / "grid.toml").read_text(), shutil.move(directory / name, tmp_path / "private")
     if is_link:
         (directory / name).symlink_to(path)
     else:
         configuration = configuration.replace(name, f"../private/{name}")
     (directory / "grid.toml").write_text(configuration)
-    assert_refused(directory, rf"grid\.toml: .*private/{name}")
-    (directory / "grid.toml").write_text(f'{configuration}data_roots = ["../private"]\n')
     assert_imported_from_bundle(directory)
 
 

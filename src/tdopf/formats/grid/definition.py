@@ -13,7 +13,7 @@ from msgspec import structs
 from tdopf.formats.bus_branch.bus_numbers import list_bus_number_columns
 from tdopf.formats.bus_branch.costs import apply_generator_costs, list_cost_columns
 from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
-from tdopf.formats.file_tree import FileTree, list_script_directories
+from tdopf.formats.file_tree import FileTree
 from tdopf.formats.grid import tables as grid_tables
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
@@ -148,7 +148,6 @@ class _DefinitionReader:
             lambda _: True,
         )
         settings = self._read_settings(network)
-        self._check_source_locations({path for _, path in models if path})
         raise_problems(self._problems)
         assert network is not None
         if settings.shortage is not None:
@@ -195,12 +194,6 @@ class _DefinitionReader:
             raise InputError(f"{self._configuration_path}: {error}") from error
         self._source_paths.add(path)
         return path
-
-    def _check_source_locations(self, model_paths: set[str]) -> None:
-        directories = {directory for path in model_paths for directory in list_script_directories(path)}
-        for path in sorted(self._source_paths - {self._configuration_path}):
-            with self._collect_problems(f"{self._configuration_path}: "):
-                self._tree.check_location(path, directories)
 
     def _read_table(self, reference: str, columns: Sequence[Column]) -> Table:
         path = self._add_source(reference)
