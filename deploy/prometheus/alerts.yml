@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: The setpoints of grid {{ $labels.grid }} shed {{ $value | printf "%.4g" }} MW of load. `tdopf latest` says where and why.
 
+      - alert: TdopfNewEmergencyExcess
+        expr: max by (job, grid) (tdopf_latest_new_emergency_feeders) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Feeders of grid {{ $labels.grid }} newly exceed an emergency limit. `tdopf health` names them.
+
       - alert: TdopfResultDegraded
         expr: |
           max by (job, grid) (tdopf_latest_degraded) == 1

@@ -32,6 +32,19 @@ tests:
               summary: The setpoints of grid north exceed normal limits. `tdopf export violations` lists them.
       - {eval_time: 1m, alertname: TdopfResultDegraded}
 
+  - name: a feeder exceeds an emergency limit, and continues to
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_latest_new_emergency_feeders{job="tdopf", instance="a", grid="north"}', values: 1 0}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TdopfNewEmergencyExcess
+        exp_alerts:
+          - exp_labels: {job: tdopf, grid: north, severity: critical}
+            exp_annotations:
+              summary: Feeders of grid north newly exceed an emergency limit. `tdopf health` names them.
+      - {eval_time: 1m, alertname: TdopfNewEmergencyExcess}
+
   - name: a shortage ends, and an overload remains
     interval: 1m
     input_series:

@@ -58,6 +58,24 @@ def test_degraded_result_is_published_listed_and_verified(cluster, client, http,
     assert read_gauge().endswith(" 0.0")
 
 
+def test_health_prices_and_limits_name_a_feeder_beyond_its_emergency_limit(cluster, client, http, grid):
+    def is_reported():
+        return any(grid in warning and "emergency limit: radial" in warning for warning in client.get_health().warnings)
+
+    result, connection = publish_forecast(client, grid, 0, INFEASIBLE_FORECAST), ("--url", cluster.urls[0])
+    assert result.summary.emergency_feeders == ("radial",)
+    wait_until(is_reported)
+    assert f'tdopf_latest_new_emergency_feeders{{grid="{grid}"}} 1.0' in http.get("/metrics").text
+    worst = client.list_violations(grid, format_interval(0)).limits[0]
+    assert worst.feeder_shadow_price > 0
+    for command in ("prices", "limits"):
+        output = run_tdopf(command, grid, *connection, "--token", cluster.tokens.admin)
+        assert any("radial" in line and worst.element in line for line in output.splitlines())
+
+    assert publish_forecast(client, grid, 1, INFEASIBLE_FORECAST).summary.emergency_feeders == ("radial",)
+    wait_until(lambda: not is_reported())
+
+
 def test_worker_that_is_lost_while_limits_are_relaxed_does_not_change_the_result(cluster, client, grid):
     publish_forecast(client, grid, 0)
     expected = wait_for_result(client, client.submit_study(grid, INFEASIBLE_FORECAST)).summary

@@ -186,6 +186,7 @@ class Summary(Struct, frozen=True):
     security: Annotated[str | None, Meta(description="Null without security constraints.")] = None
     look_ahead_minutes: Annotated[int | float, Meta(description="0 without a plan.")] = 0
     emergency_feeder_count: Annotated[int, Meta(description="Feeders that also exceed an emergency limit.")] = 0
+    emergency_feeders: Annotated[tuple[str, ...], Meta(description="Their names. Earlier results list none.")] = ()
     warnings: tuple[str, ...] = ()
     solve_path: Annotated[tuple[str, ...], Meta(description="stage:outcome:iterations of each solver stage.")] = ()
     initial_state_digest: Annotated[str | None, Meta(description="Null without one, and in earlier results.")] = None

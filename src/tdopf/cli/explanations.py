@@ -14,8 +14,10 @@ from tdopf.cli.terminal import print_fields, print_table
 
 if TYPE_CHECKING:
     from tdopf.api.explanation import Comparison
+    from tdopf.api.result import Result
     from tdopf.client import Client
 
+_LISTED_EXCESS_COUNT = 5
 _rows_option = click.option("--limit", type=click.IntRange(min=0), default=20, help="The largest count of rows.")
 _changes_option = click.option(
     "--limit", type=click.IntRange(min=0), default=5, help="The largest count of rows for each column."
@@ -77,6 +79,24 @@ def show_bus_prices(client: "Client", grid: str, time: str, limit: int, as_json:
         ],
     )
     click.echo(f"{len(prices.buses)} of {prices.total_count} buses")
+    if result.summary.violation_count:
+        _print_priced_excesses(result)
+
+
+def _print_priced_excesses(result: "Result") -> None:
+    """List the feeders whose excesses of one kind would cost most if their values changed by 1%."""
+    from tdopf.formats.result.files import decode_table
+
+    costs: dict[tuple[str, str], tuple[float, str]] = {}
+    for row in decode_table(result.read_file("violations.parquet")).to_pylist():  # The worst first.
+        if price := row.get("feeder_shadow_price"):
+            costs.setdefault((row["feeder"], row["limit"]), (0.01 * price * row["value"], row["element"]))
+    if largest := sorted(costs.items(), key=lambda item: -item[1][0])[:_LISTED_EXCESS_COUNT]:
+        click.echo(
+            "\nThese prices include the cost of the feeders' excesses, which acts through their buses' voltages:"
+        )
+        rows = [[feeder, limit, element, cost] for (feeder, limit), (cost, element) in largest]
+        print_table(["Feeder", "Exceeded limit", "Worst element", "$/h per 1%"], rows)
 
 
 @click.command("compare")

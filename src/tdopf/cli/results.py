@@ -110,7 +110,7 @@ def show_feeder(client: "Client", grid: str, feeder: str, time: str, voltages: b
 def show_binding_limits(
     client: "Client", grid: str, time: str, feeder: str | None, transmission: bool, limit: int, as_json: bool
 ) -> None:
-    """List the limits that bind in a result of GRID."""
+    """List the limits that bind in a result of GRID, and without --json those that it exceeds."""
     if feeder and transmission:
         raise click.UsageError("--feeder and --transmission exclude each other")
     result = client.get_result(grid, time)
@@ -121,6 +121,12 @@ def show_binding_limits(
     print_freshness(result.freshness)
     print_binding_limits(binding.limits)
     click.echo(f"{len(binding.limits)} of {binding.total_count} binding limits")
+    if result.summary.violation_count:
+        exceeded = client.list_violations(grid, result.case.case_id, feeder="" if transmission else feeder, limit=limit)
+        if exceeded.total_count:
+            click.echo()
+            print_binding_limits(exceeded.limits)
+            click.echo(f"{len(exceeded.limits)} of {exceeded.total_count} exceeded limits")
 
 
 @click.command("table")

@@ -26,7 +26,7 @@ from tdopf.model.transmission import Buses, find_bus_indices
 Columns = dict[str, np.ndarray]  # Text is a NameArray.
 Tables = dict[str, Columns]
 
-LIMITS_SCHEMA, EXCESS_SCHEMA = LIMITS.required_schema, VIOLATIONS.schema
+LIMITS_SCHEMA, EXCESS_SCHEMA = LIMITS.required_schema, VIOLATIONS.required_schema
 _DC_LINE_POWER_COLUMNS = ("p_from_mw", "p_to_mw", "q_from_mvar", "q_to_mvar")
 
 

@@ -96,6 +96,10 @@ _LIMIT_COLUMNS = (
     ResultColumn("bound", float, "", "The normal limit, in the row's unit."),
     ResultColumn("unit", bytes, "", "The unit of value and bound."),
 )
+_LIMIT_PRICE_COLUMNS = (
+    _declare_price("shadow_price", "$/h per unit", "What relaxing the limit would save."),
+    _declare_price("feeder_shadow_price", "$/h per unit", "The same, for all the feeder's limits of this kind."),
+)
 
 BUSES = ResultTable(
     "buses",
@@ -226,8 +230,7 @@ LIMITS = ResultTable(
     Origin.RELEASE_CHECK,
     (
         *_LIMIT_COLUMNS,
-        _declare_price("shadow_price", "$/h per unit", "What relaxing the limit would save."),
-        _declare_price("feeder_shadow_price", "$/h per unit", "The same, for all the feeder's limits of this kind."),
+        *_LIMIT_PRICE_COLUMNS,
     ),
     key=("feeder", "element", "limit"),
 )
@@ -239,6 +242,7 @@ VIOLATIONS = ResultTable(
         *_LIMIT_COLUMNS,
         ResultColumn("emergency_bound", float, "", "The emergency limit, in the row's unit."),
         ResultColumn("exceeds_emergency", bool, "", "The emergency limit is exceeded too."),
+        *_LIMIT_PRICE_COLUMNS,
     ),
     key=("feeder", "element", "limit"),
     condition="The result is degraded.",

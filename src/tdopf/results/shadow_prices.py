@@ -18,7 +18,7 @@ _UNIQUE_PRICE_PER_PU = 0.1  # A limit's price is also unique if it is determined
 
 
 def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: Columns) -> Columns:
-    """Return the columns of ``LIMITS.price_schema`` for a feeder's binding ``limits``."""
+    """Return the columns of ``LIMITS.price_schema`` for a feeder's binding or exceeded ``limits``."""
     rows = list(zip(limits["element"].tolist(), limits["limit"].tolist(), strict=True))
     if prices is None or not rows:
         return dict.fromkeys(LIMITS.price_schema, np.array([np.nan] * len(rows)))

@@ -27,7 +27,7 @@ from tdopf.service.model_health import check_models
 from tdopf.service.views import convert_record
 
 _MIN_DAYS_UNTIL_FULL = 14
-_MAX_REASON_LENGTH = 200
+_MAX_REASON_LENGTH, _MAX_LISTED_FEEDERS = 200, 10
 _SUPERVISOR_TIMEOUT_SECONDS = 2.0  # As for a node.
 _GATEWAY_TIMEOUT_SECONDS, _READINESS_WAIT_SECONDS = 2.0, 1.5
 
@@ -131,7 +131,12 @@ class HealthProbe:
         return (
             grids,
             problems,
-            [*model_warnings, *_find_stale_grids(served, now), *_find_shortages(served)],
+            [
+                *model_warnings,
+                *_find_stale_grids(served, now),
+                *_find_shortages(served),
+                *_find_new_emergencies(served),
+            ],
         )
 
 
@@ -167,6 +172,14 @@ def _find_shortages(grids: list[GridRecord]) -> Iterator[str]:
     for grid in grids:
         if grid.latest and (description := grid.latest.case.shedding_description):
             yield f"in the latest result of grid {grid.name}, {description}"
+
+
+def _find_new_emergencies(grids: list[GridRecord]) -> Iterator[str]:
+    for grid in grids:
+        if grid.latest and (names := grid.latest.new_emergency_feeders):
+            remainder = f" and {len(names) - _MAX_LISTED_FEEDERS} more" if len(names) > _MAX_LISTED_FEEDERS else ""
+            listed = ", ".join(names[:_MAX_LISTED_FEEDERS]) + remainder
+            yield f"in the latest result of grid {grid.name}, feeders newly exceed an emergency limit: {listed}"
 
 
 def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:

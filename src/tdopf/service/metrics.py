@@ -15,6 +15,7 @@ GRID_GAUGES = {
     "pending_cases": "Cases that are queued or solving.",
     "latest_stale": "1 if the latest result is stale.",
     "latest_degraded": "1 if the latest result exceeds a normal limit or sheds load.",
+    "latest_new_emergency_feeders": "Feeders beyond an emergency limit in the latest result, but not the previous one.",
     "latest_unserved_megawatts": "The load that the latest result sheds.",
     "latest_penalty_dollars_per_hour": "The price of the latest result's shed load and branch overloads.",
     "latest_published_timestamp_seconds": "When the latest result was published.",
@@ -107,6 +108,7 @@ def _collect_grid_values(grid: GridRecord, health: ClusterHealth, now: float) ->
         values |= {
             "latest_stale": get_stale_reason(grid, case, now) is not None,
             "latest_degraded": case.violation_count > 0 or case.shedding_description is not None,
+            "latest_new_emergency_feeders": len(grid.latest.new_emergency_feeders),
             "latest_unserved_megawatts": case.unserved_mw,
             "latest_penalty_dollars_per_hour": case.penalty_cost,
             "latest_published_timestamp_seconds": case.finished_at,

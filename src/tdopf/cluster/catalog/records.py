@@ -75,6 +75,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     unserved_mw: float = 0.0
     penalty_cost: float = 0.0
     shedding_description: str | None = None  # What is shed, where and why.
+    emergency_feeders: tuple[str, ...] = ()  # Of a published forecast. An older host may drop it.
 
     @property
     def sequence_time(self) -> datetime:
@@ -116,6 +117,7 @@ class Publication(Struct, frozen=True):
     case: CaseRecord
     solve_id: int  # CaseTag.solve_id of the published attempt; it labels the feeders' warm starts on the workers.
     warm_state: BlobRef  # The master's warm start; garbage after the next publication.
+    new_emergency_feeders: tuple[str, ...] = ()  # Those of ``case`` that were none in the previous publication.
 
 
 class GridPolicy(Struct, frozen=True):

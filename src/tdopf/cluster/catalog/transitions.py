@@ -122,6 +122,9 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication) -
     if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
         raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
     withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
+    known_names = set(grid.latest.case.emergency_feeders if grid.latest else ())
+    new_names = tuple(name for name in case.emergency_feeders if name not in known_names)
+    publication = replace(publication, new_emergency_feeders=new_names)
     return write_cases(replace(grid, latest=publication, withdrawn_times=withdrawn_times), [case])
 
 

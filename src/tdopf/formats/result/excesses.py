@@ -1,4 +1,4 @@
-"""The violations.parquet of a degraded result: that of an infeasible case, with two more columns."""
+"""The violations.parquet of a degraded result: that of an infeasible case, with the emergency limits and the prices."""
 
 from collections.abc import Mapping
 
@@ -19,10 +19,12 @@ _METADATA = {b"format_version": str(VIOLATIONS_FORMAT_VERSION).encode()}
 def encode_excesses(excesses: Mapping[str, Columns]) -> bytes:
     """Encode every feeder's rows: first those beyond an emergency limit, then by their excess over their bound.
 
-    The transmission network has the empty name.
+    The transmission network has the empty name. Rows without price columns get null prices.
     """
     excesses = excesses or {"": create_empty_columns(EXCESS_SCHEMA)}
     columns = {name: np.concatenate([rows[name] for rows in excesses.values()]) for name in EXCESS_SCHEMA}
+    for name in VIOLATIONS.price_schema:
+        columns[name] = np.concatenate([rows.get(name, np.nan * rows["value"]) for rows in excesses.values()])
     columns["feeder"] = encode_names(list(excesses)).repeat([len(rows["value"]) for rows in excesses.values()])
     order = np.lexsort((-abs(columns["value"] / columns["bound"] - 1), ~columns["exceeds_emergency"]))
     return encode_columns(VIOLATIONS, select_rows(columns, order), _METADATA)

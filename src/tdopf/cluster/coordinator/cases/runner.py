@@ -302,6 +302,7 @@ class CaseRunner:
                 unserved_mw=manifest.summary["unserved_mw"],
                 penalty_cost=manifest.summary["penalty_cost"],
                 shedding_description=get_shedding_description(manifest.summary),
+                emergency_feeders=tuple(manifest.summary["emergency_feeders"]) if warm_state else (),
             )
 
         await self._owner.end_case(mark_published, solve_id, warm_state)
