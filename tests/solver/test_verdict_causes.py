@@ -1,6 +1,6 @@
 """A verdict lists the causes of the feeders and of the network independently, and none that lacks evidence."""
 
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from dataclasses import replace
 
 import pytest
@@ -12,7 +12,6 @@ from tdopf.solver.transmission.power_base import convert_to_base
 from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from tests.solver.test_excess_prices import TRANSMISSION, create_grid, solve_table
 from tests.solver.test_verdicts import REGULATED_FEEDER, create_regulated_grid
-from tests.support.known_failures import mark_known_failure
 from tests.support.original_models import SolvedModel
 
 
@@ -110,10 +109,7 @@ def test_overload_that_the_reactive_power_of_storage_with_a_var_threshold_could_
         SolvedModel(tmp_path, f"{commands} %pminnovars=10")
 
 
-@pytest.mark.parametrize(
-    "properties",
-    ["", pytest.param("%pminnovars=60", marks=mark_known_failure("its feeder is no cause", InfeasibleError))],
-)
+@pytest.mark.parametrize("properties", ["", "%pminnovars=60"])
 @pytest.mark.parametrize(
     ("der", "load"),
     [("Storage.s kwrated=3500 kva=5000 kwhrated=9000 %stored=80", "3,3"), ("PVSystem.p pmpp=5000 kva=5500", "0.2,0")],
@@ -123,8 +119,17 @@ def test_branch_limit_that_a_der_could_meet_is_no_verdict(tmp_path, der, load, p
     (tmp_path / "case.m").write_text(TRANSMISSION.format(load_mw=0).replace("0.08 0 0", "0.08 0 1.5"))
     write_grid_directory(tmp_path, "case.m", feeders="feeders.csv")
     table = f"feeder,element,p_mw,q_mvar,in_service\nf0,load.town,{load}\n,bus.2,0,0\n,gen.2,,,false\n"
-    with suppress(ConvergenceError) if properties else nullcontext():
+    with pytest.raises(ConvergenceError, match=r"cannot move .*%PminNoVars") if properties else nullcontext():
         assert solve_table(read_grid_directory(tmp_path, process_count=1), table)
+
+
+def test_deficit_beyond_a_der_with_a_var_threshold_is_a_verdict(tmp_path):
+    create_grid(tmp_path, ["New Storage.s kwrated=500 kva=600 kwhrated=9000 bus1=town kv=12.47 %pminnovars=60"])
+    (tmp_path / "case.m").write_text(TRANSMISSION.format(load_mw=0).replace("0.08 0 0", "0.08 0 1.5"))
+    write_grid_directory(tmp_path, "case.m", feeders="feeders.csv")
+    table = "feeder,element,p_mw,q_mvar,in_service\nf0,load.town,4,0\n,bus.2,0,0\n,gen.2,,,false\n"
+    with pytest.raises(InfeasibleError):
+        solve_table(read_grid_directory(tmp_path, process_count=1), table)
 
 
 def test_violation_only_at_a_floating_neutral_is_no_verdict(tmp_path):

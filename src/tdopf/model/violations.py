@@ -22,6 +22,7 @@ class ViolatedLimits:
     is_avoidable: bool = False  # The feeder can meet its limits at another voltage or other prices of its bus.
     move_limited_devices: tuple[str, ...] = ()  # Those at their move limit that have further positions.
     is_collapsed: bool = False  # The feeder has no power flow. Only a search that assumes a collapse tests this.
+    relaxed_ders: tuple[str, ...] = ()  # Those at a point that only a diagnosis can reach.
 
     def append_rows(self, other: Self) -> Self:
         """Return these limits, followed by the description of ``other`` and those of its rows that are not listed."""

@@ -1,29 +1,44 @@
-"""The choices of a feeder that the diagnosis does not search, and that its certificate therefore does not cover."""
+"""The choices of a feeder that a run does not search. A diagnosis relaxes them, or its certificate omits them."""
+
+from dataclasses import replace
 
 import numpy as np
 
 from tdopf.model.arrays import IndexArray
-from tdopf.model.circuit import Circuit, DerKind
+from tdopf.model.circuit import Circuit, DerKind, Ders
 from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.subproblem import Subproblem
 
 
-def list_ders_at_thresholds(
-    circuit: Circuit, subproblem: Subproblem, conditions: FeederConditions, *, is_undervoltage: bool
-) -> list[str]:
-    """Describe each DER at the lowest P at which it has Q. Without Q, it could be curtailed further.
+def relax_var_thresholds(ders: Ders, conditions: FeederConditions) -> FeederConditions:
+    """Widen the bounds of each DER whose Q needs a minimum P, until they enclose all that it can deliver.
 
-    A DER whose P is fixed is always at that bound, so it is omitted if only voltage minimums are violated.
-    Storage with such a threshold gets no Q at all, although it has some at a higher P.
+    A run keeps such a DER in a convex part of its range. A verdict must hold for all of it.
     """
-    lowest_kw, range_kw = conditions.der_p_min_kw, conditions.der_p_max_kw - conditions.der_p_min_kw
-    distance_kw = 1e3 * subproblem.control[: subproblem.first_ratio : 2] - lowest_kw
-    is_near = distance_kw < subproblem.options.significant_error_fraction * range_kw
-    is_limited = (lowest_kw > 0) & np.where(range_kw > 0, is_near, not is_undervoltage)
-    ders, properties = circuit.ders, "%PminNoVars or %PminkvarMax"
-    lacks_q = (ders.kind == DerKind.STORAGE) & (ders.rules.q_start_kw > 0) & (range_kw > 0)
-    descriptions = [f"{name.decode()} (below its {properties})" for name in ders.name[is_limited]]
-    return descriptions + [f"the Q of {name.decode()} (with {properties})" for name in ders.name[lacks_q]]
+    is_storage, lowest_kw = ders.kind == DerKind.STORAGE, conditions.der_p_min_kw
+    lacks_q = is_storage & (ders.rules.q_start_kw > 0) & (lowest_kw < conditions.der_p_max_kw)
+    return replace(
+        conditions,
+        der_p_min_kw=lowest_kw.clip(max=0),
+        der_q_min_kvar=np.where(lacks_q, -ders.rating_kva, conditions.der_q_min_kvar),
+        der_q_max_kvar=np.where(lacks_q, ders.rating_kva, conditions.der_q_max_kvar),
+    )
+
+
+def list_relaxed_ders(ders: Ders, subproblem: Subproblem, conditions: FeederConditions) -> tuple[str, ...]:
+    """Describe each DER that is outside its bounds in ``conditions``, as ``relax_var_thresholds`` permits."""
+    if not (ders.rules.q_start_kw.any() or ders.rules.q_full_kw.any()):
+        return ()
+    p_kw, q_kvar = 1e3 * subproblem.control[: subproblem.first_ratio].reshape(-1, 2).T
+    tolerance_kva = subproblem.options.feasibility_tolerance * ders.rating_kva
+    is_curtailed = (conditions.der_p_min_kw > 0) & (p_kw < conditions.der_p_min_kw - tolerance_kva)
+    has_q = (conditions.der_q_min_kvar == conditions.der_q_max_kvar) & (abs(q_kvar) > tolerance_kva)
+    has_q &= ders.kind == DerKind.STORAGE
+    properties = "%PminNoVars or %PminkvarMax"
+    return (
+        *(f"{name.decode()} (below its {properties})" for name in ders.name[is_curtailed]),
+        *(f"the Q of {name.decode()} (with {properties})" for name in ders.name[has_q]),
+    )
 
 
 def list_displaced_neutrals(circuit: Circuit, violated_ports: IndexArray) -> list[str]:

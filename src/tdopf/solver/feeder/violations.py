@@ -18,7 +18,7 @@ from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.limited_phasors import compute_limited_voltages, compute_loadings
 from tdopf.solver.feeder.model.collapse import COLLAPSE_VOLTAGE_PU
 from tdopf.solver.feeder.model.formulation import Formulation
-from tdopf.solver.feeder.restrictions import list_ders_at_thresholds, list_displaced_neutrals
+from tdopf.solver.feeder.restrictions import list_displaced_neutrals, list_relaxed_ders
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
 
@@ -59,12 +59,11 @@ def list_violated_limits(
     is_move_limited = find_move_limited_devices(subproblem, formulation.compiled.devices, conditions)
     names = get_device_names(circuit)
     held_names, limited_names = (tuple(name.decode() for name in names[mask]) for mask in (is_held, is_move_limited))
-    is_undervoltage = bool((limits.limit == b"voltage_min").all())
-    restrictions = list_ders_at_thresholds(circuit, subproblem, conditions, is_undervoltage=is_undervoltage)
+    relaxed_ders = list_relaxed_ders(circuit.ders, subproblem, conditions)
     if rows[0] < len(voltages) and loadings.max(initial=0.0) <= 1:
         ports = circuit.voltage_limits.port[formulation.compiled.voltage_order[rows]]
-        restrictions += list_displaced_neutrals(circuit, ports)
-    return replace(limits, held_devices=(*held_names, *restrictions), move_limited_devices=limited_names)
+        held_names += tuple(list_displaced_neutrals(circuit, ports))
+    return replace(limits, held_devices=held_names, move_limited_devices=limited_names, relaxed_ders=relaxed_ders)
 
 
 def list_lesser_violations(

@@ -456,6 +456,16 @@ def _explain_infeasibility(
     return InfeasibleError(f"infeasible: {reason}", violations)
 
 
+def describe_relaxed_ders(iterate: CoupledIterate, failing_names: list[str]) -> str:
+    """Name the DERs of one feeder, preferably a failing one, that no run can move to the diagnosis's point."""
+    names, indices = iterate.attachment.feeder_names, np.flatnonzero(iterate.replies[:, Reply.RELAXED_DER_COUNT])
+    if not len(indices):
+        return ""
+    index = max(indices.tolist(), key=lambda index: names[index] in failing_names)
+    ders = ", ".join(iterate.pool.describe_violations([index])[0].relaxed_ders[:_QUOTED_COUNT])
+    return f" at a point to which the solver cannot move {ders} of feeder {names[index]}"
+
+
 def _describe_move_limits(iterate: CoupledIterate, limits: dict[int, ViolatedLimits]) -> list[str]:
     """Name the devices at their move limits. ``limits`` is by feeder index."""
     names = iterate.attachment.feeder_names
