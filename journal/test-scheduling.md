@@ -28,6 +28,7 @@ An xdist worker starts a test only once it has the next one, so its own longest-
 |---|---|---|---|
 | 32 workers, 8 of them at niceness 19 | 1,326 | 15,300 | The 8 got 0.6 cores in all, and two solver tests reached the timeout of 900 s. A status probe found a cluster not ready |
 | 32 workers, each in its own session, 8 at niceness 10 | 1,071 | 14,900 | The rest ended after 830 s, but both campaigns reached the timeout. An import took 40 s instead of 5, and 60 grids missed deadlines |
+| The present schedule: 24 workers, 6 at niceness 10 | 1,046 | 14,500 | Beside the other jobs and further tests, the machine was still saturated: both campaigns reached the timeout, and 60 grids missed deadlines |
 
 **Wrong guess: cluster tests mostly wait.** They use about one core each, and a campaign four or five. With 24 workers the demand is about 31 cores.
 Imports run at niceness 19 and studies at 5, so they suffer first on a saturated machine, and a campaign's fault lasts until both have made progress.
@@ -48,5 +49,6 @@ need 10,800 core-seconds.
 | Reuse the checkout's kernels in the installation checks | 280 core-seconds each, off the critical path | They are the only check of a cluster's first start, which compiles |
 | Share more clusters | At most 200 starts of 8 core-seconds, 11% of the CPU time | Most of those tests damage their cluster, and shared state makes tests depend on their order |
 | Fewer collections of Python's garbage while the fork server loads | 4.05 to 3.87 core-seconds a start | Too small |
+| Reserve ten cores for the campaigns by affinity | Up to the 383 s of a campaign alone | Not tried. It is the next step if they are slow on an idle machine |
 | Virtual time in the remaining tests that sleep | Not measured | A sleep uses no CPU, and none is on the critical path |
 | Fewer processes for the import of a small grid | Up to 16% of the CPU time; each process takes 1.3 s to start | The pool does not know a feeder's cost beforehand |
