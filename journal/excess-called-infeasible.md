@@ -1,5 +1,7 @@
 # A limit that a feeder's excess could meet was called infeasible
 
+**Reversed:** emergency limits are [now constraints](emergency-limits-as-constraints.md), and such a case is `infeasible`.
+
 **Found by** a reading of this journal. A branch that holds only with a 3 MW feeder at 0.89 pu, below its emergency limit, was `infeasible`.
 With a feeder of 300 kW, the case did not converge even within the emergency limits.
 

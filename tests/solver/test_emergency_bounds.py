@@ -142,6 +142,19 @@ def test_shortage_does_not_raise_an_unavoidable_overload(tmp_path, settings):
     )
 
 
+def test_shortage_does_not_lower_the_bus_of_a_weak_feeder_for_a_neighbours_draw(tmp_path):
+    create_grid(tmp_path, FREE_BUS, "Edit Load.town kw=600 kvar=100", ohms=40, **SHORTAGES[2])
+    (tmp_path / "large.dss").write_text(FEEDER.format(commands="Edit Load.town kw=20000", ohms=0.01, amps=2000))
+    rows = [{"feeder": name, "bus": 2, "model": f"{name}.dss"} for name in ("f", "large")]
+    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25, "voltage_price_per_pu_h": 1e4}
+    write_grid_directory(tmp_path, "case.m", rows, emergency_limits=limits, **SHORTAGES[1])
+    with LocalSolver(read_grid_directory(tmp_path, process_count=1), 1) as solver:
+        files, shed_mw = solve_load(solver, 100)
+    assert shed_mw > 0
+    assert find_worst_row(files, "voltage_min")["exceeds_emergency"]
+    assert read_rows(files, "buses.parquet")[1]["vm_pu"] > 1 - 2 * ALLOWANCE_MARGIN_PU
+
+
 def test_unavoidable_overload_permits_no_undervoltage(tmp_path):
     commands = f"Edit Load.town bus1=top\n{PUMP.replace('3000', '100 model=2')}"
     with LocalSolver(create_grid(tmp_path, FREE_BUS, commands, amps=1, **SHORTAGES[2]), 1) as solver:

@@ -32,13 +32,13 @@ _UNLIMITED = (0.0, 100.0, 1e3)  # For a feeder without a power flow at the nomin
 _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accurately.
 _SMALLEST_PULL_RATIO = 4.0  # Of the gradient of an excess's cost over that of the draw's, by the bus voltage.
 _LARGEST_PRICE_FACTOR = 4.0**10
-_SHORTAGE_PRICE_PER_MWH = 5000.0
+_SHORTAGE_PRICE_PER_MWH = 2000.0
 
 
 class Allowance(NamedTuple):
     """What a run has decided about a feeder that exceeds emergency limits by itself."""
 
-    # If positive, the bounds are the standalone values at this bus voltage, and not the worst in the ordinary range.
+    # If positive, no excess may be larger than the largest of its kind in the standalone solve at this bus voltage.
     reference_voltage: float = 0.0
     price_factor: float = 1.0  # Of the excesses of the voltage limits of those kinds.
 
@@ -106,17 +106,33 @@ class EmergencyBounds:
         )
         return LimitValues(*map(np.where, self.exceeded_kinds, widened, self._stated))
 
+    def _admit_largest_excesses(self, values: LimitValues) -> LimitValues:
+        """Return bounds that admit the largest excess of each kind at every limit.
+
+        A bound for each limit would leave no interior, because the controls trade one limit against another.
+        """
+        low, high, _ = self._stated
+        shortfall, rise = (low - values.voltage_min).max(initial=0.0), (values.voltage_max - high).max(initial=0.0)
+        loading = np.full_like(values.loading, values.loading.max(initial=0.0))
+        return self._admit_values(LimitValues(low - shortfall, high + rise, loading))
+
     def compute_bounds(self, allowance: Allowance) -> LimitValues:
         if not self.exceeded_kinds.any():
             return self._stated
-        if allowance.reference_voltage and (state := self._solve_standalone(allowance.reference_voltage)):
-            return self._admit_values(state.values)
         if not self._ordinary_values:
             return LimitValues(*map(np.full_like, self._stated, _UNLIMITED))
         # A load's model can change within the range, so a current need not be largest at one of these voltages.
         (lowest, nominal, highest), values = self._voltages, self._ordinary_values[1]
         scaled = values._replace(loading=values.loading * max(nominal / lowest, highest / nominal))
-        return self._admit_values(*self._ordinary_values, scaled)
+        if not (allowance.reference_voltage and (state := self._solve_standalone(allowance.reference_voltage))):
+            return self._admit_values(*self._ordinary_values, scaled)
+        low, high, loading = self._admit_values(*self._ordinary_values, scaled, state.values)
+        caps = self._admit_largest_excesses(state.values)
+        return LimitValues(np.maximum(low, caps[0]), np.minimum(high, caps[1]), np.minimum(loading, caps[2]))
+
+    def choose_shortage_allowance(self) -> Allowance | None:
+        """In a shortage the network gains from a lower bus voltage, so a voltage excess stays at the nominal one's."""
+        return Allowance(self._voltages.nominal) if self.exceeded_kinds[:2].any() else None
 
     def apply_allowance(
         self, allowance: Allowance, pricing: ExcessPricing, formulation: Formulation, problem: Problem
@@ -179,11 +195,12 @@ class EmergencyBounds:
     def _choose_reference_voltage(self, allowance: Allowance, values: LimitValues, bus_voltage: float) -> float:
         """Return ``bus_voltage``, rounded, if the controls could give smaller excesses than ``values`` there."""
         voltage = ALLOWANCE_MARGIN_PU * round(bus_voltage / ALLOWANCE_MARGIN_PU)
-        if voltage == allowance.reference_voltage or not self._ordinary_values:
+        if allowance.reference_voltage or not self._ordinary_values:
             return allowance.reference_voltage
 
         def is_avoidable(least: LimitValues) -> bool:
-            return bool((values.find_exceeded_kinds(self._admit_values(least), _TOLERANCE) & self.exceeded_kinds).any())
+            is_larger = values.find_exceeded_kinds(self._admit_largest_excesses(least), _TOLERANCE)
+            return bool((is_larger & self.exceeded_kinds).any())
 
         # The estimate spares most feeders a second standalone solve.
         weights = [np.interp(bus_voltage, self._voltages, row) for row in np.eye(3)]

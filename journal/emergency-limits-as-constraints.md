@@ -1,0 +1,47 @@
+# A shortage took feeders beyond their emergency limits
+
+**Found by** a closed-loop trial. Shedding a verdict's deficit gave a result with a feeder at 0.79 pu and 1,822 A on a switch of 800 A.
+
+**Cause.** Emergency limits were priced and the transmission limits were constraints, so a deficit bought any excess. [That had been a decision](excess-called-infeasible.md).
+
+**Fix.** The limits are constraints, [widened to what a feeder has by itself](../docs/degraded-results.md#emergency-limits-are-constraints).
+
+## What "by itself" means
+
+| Option | Outcome |
+|---|---|
+| A larger price | Not built: a deficit's prices have no bound |
+| The least excess at the best bus voltage | Not built: one overloaded 25 kVA transformer would hold its bus at the upper limit, which the network may not reach |
+| The least excess at 1 pu, for each limit | Not built: the same at 1 pu, and a supply of 0.9997 pu would be infeasible |
+| The least excess at the actual bus voltage | Not built: it does not restrict the bus voltage |
+| Power flows at 0.95, 1 and 1.05 pu | A false verdict on the meshed network, whose currents peak between those voltages. Each current now also gets 5% |
+| **Hard if it holds at 1 pu; otherwise a range, with three rules against its misuse** | Chosen |
+
+The rules came from these failures. The grid is the as-found day with 100 feeders, in which 30% of the units trip. Each figure is one run.
+
+| Variant | Iterations | Lowest voltage, 0.898 pu before |
+|---|---|---|
+| A bound for each limit, renewed whenever the bus voltage moves | 58, and 405 on a neighbouring commit. One feeder's bounds changed six times at a barrier of 6·10⁻⁶ | 0.826 |
+| The range alone | 83 | 0.810 |
+| A bound on the largest excess, set once; the price raised up to 256-fold during the run | Stopped unconverged, beyond 100. The capacitors of EPRI ckt7 opened, and it was rounded there | |
+| **That bound, set for 1 pu when the run takes in shedding** | 64 | 0.888 |
+
+The wrong guess was that a feeder can see what its excess buys. Here the neighbours' draws paid for the lower bus voltage.
+
+## The verdict
+
+The diagnosis stopped at an accuracy of 10%, and its penalty let the feeder take part of the deficit: 0.9 of 25 MW behind a current limit.
+With priced limits it now continues to 10⁻⁴, and the stated amount is within 0.001 MW on three such grids.
+
+`beyond_emergency_limits` and `rescaled_retry` are deleted. The early `rescaled` run, its wider windows and its warm cost weight stay, because normal limits
+still set extreme prices: without them, 20 congested grids took 1,733 iterations instead of 548.
+
+**Cost.** The standalone solves take 0.7 core-seconds per interval with 150 as-found feeders, about a seventh of the solve. They start cold.
+
+## Open
+
+- Without `[shortage]`, a neighbour's draw can still pay for a bus voltage of 0.95 pu at a feeder that is beyond a voltage limit by itself.
+- A feeder does not shed its own load. One fraction couples all of its loads, which the tree's factorization cannot represent. It would fit as a priced variable of the master,
+  with the feeder's derivatives from a second linearization.
+
+**Tests.** `tests/solver/test_emergency_bounds.py`. The same change ends the crash of a feeder without a limited voltage.
