@@ -22,6 +22,7 @@ from testbed.history.checker import find_violations, summarize_history
 from testbed.history.events import History
 from testbed.history.recorder import Recorder
 from testbed.history.result_checks import read_audit_rounds
+from testbed.stored_energy import add_stored_energy
 
 
 def parse_options() -> argparse.Namespace:
@@ -54,7 +55,8 @@ def main() -> None:
         print(json.dumps(summarize_history(history, rounds) | {"violations": excerpts}, indent=1))
         sys.exit(bool(violations))
 
-    tables = [path.read_bytes() for path in sorted(options.grid_directory.glob("forecasts/*"))]
+    grid = read_grid_directory(options.grid_directory)
+    tables = [add_stored_energy(path.read_bytes(), grid) for path in sorted(options.grid_directory.glob("forecasts/*"))]
     urls, token = os.environ["TDOPF_URL"].split(","), os.environ["TDOPF_TOKEN"]
     recorder = Recorder(history, urls, token, grid_name, tables, os.environ.get("TDOPF_CA_FILE"))
     if options.command == "reference":

@@ -5,31 +5,17 @@ import time
 import uuid
 from contextlib import suppress
 
-import pandas as pd
-
 from tdopf.client import Client
 from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.model.der_bounds import find_energy_limited
 from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import wait_until
 from testbed.history.checker import find_violations, summarize_history
 from testbed.history.events import Event, History, Operation
 from testbed.history.recorder import Recorder, StudyRecorder
 from testbed.history.result_checks import read_audit_rounds
+from testbed.stored_energy import add_stored_energy
 
 _ENGINE_LOCK = threading.Lock()  # The OpenDSS engine is not thread-safe.
-
-
-def add_stored_energy(table_path, grid):
-    """Return the Parquet table with each battery's energy in the model, so that no earlier case changes its optimum."""
-    rows = [
-        {"feeder": feeder.name, "element": name.decode(), "stored_kwh": stored_kwh}
-        for feeder in grid.feeders
-        for ders in [feeder.circuit.ders]
-        for name, stored_kwh, is_limited in zip(ders.name, ders.stored_kwh, find_energy_limited(ders), strict=True)
-        if is_limited
-    ]
-    return pd.concat([pd.read_parquet(table_path), pd.DataFrame(rows)]).to_parquet(index=False)
 
 
 class LocalAudit(Recorder):
@@ -41,7 +27,9 @@ class LocalAudit(Recorder):
         with _ENGINE_LOCK:
             generate_grid(grid_directory, name=self.grid_name, process_count=1, **size)
             self.grid = read_grid_directory(grid_directory, process_count=1)
-        tables = [add_stored_energy(path, self.grid) for path in sorted(grid_directory.glob("forecasts/*"))]
+        tables = [
+            add_stored_energy(path.read_bytes(), self.grid) for path in sorted(grid_directory.glob("forecasts/*"))
+        ]
         history = History(directory / "history")
         super().__init__(history, cluster.urls, cluster.tokens.admin, self.grid_name, tables, self._ca_file)
 

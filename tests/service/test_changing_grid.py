@@ -164,7 +164,7 @@ def test_storage_follows_the_interval_of_its_case(client, tmp_path):
     def get_storage_kw(result):
         return result.get_feeder_setpoints("f").ders[-1].p_kw
 
-    (tmp_path / "forecast.csv").write_bytes(table := b"element,scale\nbus.*,1\n")
+    (tmp_path / "forecast.csv").write_bytes(table := b"feeder,element,stored_kwh\nf,storage.s,40\n")
     client.add_grid(write_storage_grid(tmp_path, name="storage"))
     client.update_policy("storage", interval_seconds=120)
     first = publish_forecast(client, "storage", 0, table)

@@ -12,6 +12,7 @@ from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 from testbed.offers import OfferScenarios, append_offers, encode_forecast_table
 from testbed.secondary_costs import set_secondary_cost_scale
+from testbed.stored_energy import add_stored_energy
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +32,9 @@ def solve_forecasts(workload, scenario, secondary_cost_scale):
     with LocalSolver(set_secondary_cost_scale(grid, secondary_cost_scale), process_count=2) as solver:
         for interval in range(2):
             table = append_offers(series.build_table(interval), scenarios.compute_offers(scenario, interval))
-            files = solver.solve_forecast(parse_forecast(encode_forecast_table(table), solver.index))
+            files = solver.solve_forecast(
+                parse_forecast(add_stored_energy(encode_forecast_table(table), grid), solver.index)
+            )
             summaries.append(json.loads(files[SUMMARY_FILE]))
     return summaries
 

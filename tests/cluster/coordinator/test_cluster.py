@@ -33,6 +33,7 @@ from testbed.solving_cluster import (
     update_settings,
     wait_until_replicated,
 )
+from testbed.stored_energy import add_stored_energy
 from testbed.straggler import STRAGGLER_SWITCH, install_straggler
 
 FEEDER_COUNT = 8
@@ -236,12 +237,14 @@ def test_case_that_missed_its_deadline_stays_unpublished_when_the_workers_return
 
 def test_failed_case_and_study_case_leave_the_next_solve_unchanged(grid):
     grid.publish_and_replicate(0)
-    expected = grid.wait_for_result(grid.submit_study(2))
+    # A study follows the last result by one interval and this forecast by two, so their carried energy would differ.
+    table = add_stored_energy(grid.series.encode_forecast(2), read_grid_directory(grid.directory, process_count=1))
+    expected = grid.wait_for_result(grid.client.submit_study(grid.name, table, grid.format_time(2), deadline=300))
     grid.wait_for_result(grid.submit_study(40))
     infeasible = b"feeder,element,voltage_min_pu,voltage_max_pu\nf0003,limits,1.4,1.5\n"
     failed = grid.client.wait_for_case(grid.submit_forecast(1, infeasible))
     assert failed.status == "failed" and "f0003" in failed.reason
-    assert grid.publish_and_replicate(2).info.summary.digest == expected.info.summary.digest
+    assert grid.wait_for_result(grid.submit_forecast(2, table)).info.summary.digest == expected.info.summary.digest
 
 
 def test_solution_that_the_verifier_rejects_is_failed_and_never_published(grid, monkeypatch):

@@ -13,10 +13,11 @@ from tdopf.client import Client
 from tdopf.cluster.transport.versions import BUILD_ID
 from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
-from testbed.service import encode_forecast, publish_forecast, write_grid
+from testbed.service import publish_forecast, write_grid
 from testbed.solving_cluster import get_leader
 
 # The next version reverses each reply row on the wire, so a solve that mixed builds would fail.
+FORECAST = b"feeder,element,stored_kwh\nradial,storage.battery,400\n"  # Every interval has the same optimum.
 NEXT_VERSION_EDITS = (
     ("cluster/transport/versions.py", r"(?m)^PROTOCOL_VERSION = ", "PROTOCOL_VERSION = 1 + "),
     ("cluster/worker/session.py", r"np\.array\(rows\)", "np.array(rows)[:, ::-1]"),
@@ -42,7 +43,7 @@ def test_every_forecast_is_published_while_hosts_are_upgraded_in_turn(tmp_path, 
         ca_file = cluster.directory.authority_certificate_path
         with Client(cluster.urls, cluster.tokens.admin, ca_file=ca_file, timeout=60) as client:
             client.add_grid(write_grid(tmp_path / "grid", "grid"))
-            results = [publish_forecast(client, "grid", 0)]
+            results = [publish_forecast(client, "grid", 0, FORECAST)]
 
             def get_leader_build():
                 leader = cluster.config.get_node(get_leader(cluster, "grid"))
@@ -51,14 +52,14 @@ def test_every_forecast_is_published_while_hosts_are_upgraded_in_turn(tmp_path, 
 
             for host in "cab":
                 cluster.get_host(host).stop()
-                results.append(publish_forecast(client, "grid", len(results), encode_forecast()))
+                results.append(publish_forecast(client, "grid", len(results), FORECAST))
                 with mock.patch.dict(os.environ, PYTHONPATH=str(next_version)):
                     cluster.start_host(host)
                 cluster.wait_until_ready(timeout=600)
                 if host == "a":  # Most workers now run the next version, and so does the coordinator on c.
                     wait_until(lambda: get_leader_build() not in (None, BUILD_ID))
                     wait_until(lambda: "2 builds" in str(client.get_health().warnings))
-                results.append(publish_forecast(client, "grid", len(results), encode_forecast()))
+                results.append(publish_forecast(client, "grid", len(results), FORECAST))
 
     objectives = [result.summary.objective for result in results]
     assert objectives == pytest.approx([objectives[0]] * 7, rel=1e-4)
