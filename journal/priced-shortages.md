@@ -8,7 +8,7 @@ rescales its costs, and continues. [docs/algorithm.md](../docs/algorithm.md#shor
 
 - **They are entries of `x`.** The trust region, the corrector, refinement and the price probes then need no change. A warm start stores only their bounds' rows, so its format is unchanged.
 - **No fictitious slacks.** A prototype with overloads alone converged on 5 of 28 cases, and so gave every balance a slack. Shedding at constant power factor with rescaled costs proved enough:
-  no run below ended as `did not converge`. A surplus goes to the diagnosis, which then includes shedding.
+  no solve below ended as `did not converge`. A surplus goes to the diagnosis, which then includes shedding.
 - **An overload's row has `abs(S)`, not its square.** It is then linear in the overload, concave in the flow, and one variable serves both ends and both kinds of limit.
 - **Prices are linear.** A slope would share shedding more evenly, but the optimum would no longer be that of the stated price.
 
@@ -34,7 +34,7 @@ With 100 as-found feeders, the last row took 52, 31, 42 and 35 iterations in the
 |---|---|
 | Triggering on the largest price of any sign, P or Q | `case1888_rte` has −9,000 $/Mvarh at a bus without load. It took 33 cold and 18 warm iterations instead of 24 and 10 |
 | A final barrier from the objective without its penalty | It was always near 10⁻⁹, which cost about two iterations in each run and search |
-| Shedding in the diagnosis after every failure | 46 of 344 feasible test networks that need a second run shed load, at up to 25 times the cost. Shedding absorbs a reactive surplus too, so the mirrored searches never ran |
+| Shedding in the diagnosis after every failure | 46 of 344 feasible networks from the tests of the later stages shed load, some at 25 times the cost. Shedding absorbs a reactive surplus too, so the mirrored searches never ran |
 | No search of capability curves after a solution | A machine stopped at a notch, and 34 MW were shed that another part of its curve serves |
 
 ## Check
@@ -56,13 +56,14 @@ With as-found feeders on `case2000_goc`, the largest units were tripped at 18:10
 
 | Grid | Lost | New | Continuing |
 |---|---|---|---|
-| 40 feeders, seed 5521 | 7,600 MW | 32 | 19-33, median 28 |
-| 100 feeders, seed 77 | 9,500 MW | 405 | 27-52, and 211 in the interval in which the units return |
+| 40 feeders, seed 5521 | 7,600 MW | 30 | 23-38, median 33 |
+| 100 feeders, seed 77, which was used for tuning | 9,500 MW | 51 | 21-37, median 25 |
+
+Those are of 0d06f084. At 2cbb5f60, the second grid's new shortage took 405 iterations. A feeder's emergency bounds followed its bus voltage, and each revision
+violated them; the rounding was wrongly suspected first.
 
 ## Open
 
-- **With feeders, a continuing shortage misses the target of 20.** Its first run takes 12-24 iterations, and the searches for a load's side and for held limits the rest.
-- **Rounding can stall a shortage.** The 405 iterations were 72 before feeders' emergency limits became constraints. The relaxed run nearly converges in 19 iterations; after rounding, a few feeders keep a violation,
-  and only `tightened` converges.
+- **With feeders, a continuing shortage misses the target of 20.** Its first run takes 11-30 iterations with the search for held limits, and the confinement of loads 8-17 more.
 - The whole as-found day has not been run with `[shortage]` at full scale.
 - Without `[shortage]`, the verdict still comes from the diagnosis. These variables cannot replace it, since they do not cover a surplus, a circulating flow or a feeder's limits.
