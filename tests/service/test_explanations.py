@@ -73,7 +73,7 @@ def test_one_machine_solve_writes_the_tables_of_the_cluster(cluster, results, di
     run_tdopf("export", "csv", "explained", "--output", directory / "served", cluster=cluster)
     solve = ["solve", directory / "grid", "--processes", 1, "--explain", "--output"]
     run_tdopf(*solve, directory / "derated", "--forecast", directory / "derated.csv", "--csv", directory / "solved")
-    assert {path.stem for path in (directory / "served").glob("[!.]*")} == TABLES
+    assert {path.stem for path in (directory / "served").glob("[!.]*")} == TABLES | {"initial_state"}
     for name in ("branches", "prices"):
         served, solved = (pandas.read_csv(directory / source / f"{name}.csv") for source in ("served", "solved"))
         pandas.testing.assert_frame_equal(served, solved, atol=0.02, check_dtype=False)

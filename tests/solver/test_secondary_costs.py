@@ -96,8 +96,10 @@ def test_release_check_recomputes_the_secondary_cost_from_the_initial_state(grid
     earlier_summary = {name: value for name, value in summary.items() if name != "initial_state_digest"}
     without_state["summary.json"] = json.dumps(earlier_summary).encode()
     zero_summary = json.dumps(summary | {"secondary_cost": 0.0}).encode()
-    for changed in (files | {"summary.json": wrong_summary}, files | {"summary.json": zero_summary}, without_state):
+    for changed in (files | {"summary.json": wrong_summary}, files | {"summary.json": zero_summary}):
         assert [each.limit for each in verify_result(grid, forecast, changed).violations] == ["secondary_cost"]
+    limits = [each.limit for each in verify_result(grid, forecast, without_state).violations]
+    assert sorted(set(limits)) == ["secondary_cost", "stored_kwh"]
 
 
 def test_result_of_a_model_without_secondary_costs_passes_against_its_grid_directory(tmp_path):
