@@ -1,6 +1,7 @@
 """Outages that leave load without any generator."""
 
 import json
+from dataclasses import replace
 
 import pytest
 
@@ -81,3 +82,18 @@ def test_forecast_is_refused_without_the_policy_or_without_any_generator(grid, t
         parse_forecast(OUTAGES, index_grid(read_grid(tmp_path)))
     with pytest.raises(InputError, match="no generator is in service"):
         parse_forecast(b"feeder,element,in_service\n,gen.*,false\n", index_grid(grid))
+
+
+def test_island_whose_generator_has_no_active_power_is_shed(grid):
+    generators = grid.header.transmission.generators
+    bus_index = generators.bus_index.copy()
+    bus_index[1] = grid.header.transmission.buses.number.tolist().index(2)
+    network = replace(grid.header.transmission, generators=replace(generators, bus_index=bus_index))
+    grid = replace(grid, header=replace(grid.header, transmission=network))
+
+    _, files = solve_table(grid, OUTAGES.replace(b"scale", b"scale,p_mw") + b",gen.2,,,0\n")
+
+    islanded = [(bus, feeder) for bus, feeder, _, _, cause in list_shedding(files) if cause == "islanded"]
+    assert islanded == [(2, None), (2, "radial")]
+    warnings = json.loads(files["summary.json"])["warnings"]
+    assert "gen.2 is shut down, because its island has no active power for its load" in warnings

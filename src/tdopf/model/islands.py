@@ -64,6 +64,26 @@ def resolve_islands(
     )
 
 
+def stop_unsupplied_islands(
+    network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]
+) -> tuple[TransmissionNetwork, list[str]]:
+    """Stop the generators of each island with consumers and no source of active power, if another island has one.
+
+    Such a generator is a compensator, or a solar plant at night. ``resolve_islands`` then de-energises the island.
+    """
+    buses, generators, island = network.buses, network.generators, label_islands(network)
+    is_source = buses.in_service & ((buses.load_mw < 0) | (buses.shunt_mw < 0))
+    is_source[generators.bus_index[generators.in_service & (generators.p_max_mw > 0)]] = True
+    is_consumer = (compute_consumer_load(buses).real > 0) | np.isin(buses.number, feeder_bus_numbers)
+    is_unsupplied = np.isin(island, island[is_consumer]) & ~np.isin(island, island[is_source])
+    is_stopped = generators.in_service & is_unsupplied[generators.bus_index] & is_source.any()
+    warnings = [
+        f"gen.{row + 1} is shut down, because its island has no active power for its load"
+        for row in np.flatnonzero(is_stopped).tolist()
+    ]
+    return replace(network, generators=replace(generators, in_service=generators.in_service & ~is_stopped)), warnings
+
+
 def _find_loaded_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
     buses = network.buses
     return buses.in_service & (

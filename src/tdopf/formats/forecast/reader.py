@@ -68,7 +68,12 @@ from tdopf.model.forecast import (
     split_status_column,
 )
 from tdopf.model.grid import Grid
-from tdopf.model.islands import resolve_islands, shut_down_surplus_islands, shut_down_unloaded_islands
+from tdopf.model.islands import (
+    resolve_islands,
+    shut_down_surplus_islands,
+    shut_down_unloaded_islands,
+    stop_unsupplied_islands,
+)
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_packing_kernels, pack_slices
 from tdopf.model.ramps import apply_ramp_limits
@@ -146,7 +151,10 @@ def parse_forecast(
     network = _override_network(own, values, source, warnings)
     feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
-        network = resolve_islands(network, source, feeder_buses, sheds_load=header.settings.shortage is not None)
+        if sheds_load := header.settings.shortage is not None:
+            network, supply_warnings = stop_unsupplied_islands(network, feeder_buses)
+            warnings += supply_warnings
+        network = resolve_islands(network, source, feeder_buses, sheds_load=sheds_load)
     if not is_lenient:
         warnings += check_energised_elements(own, network, values.get("in_service"), ProblemList(source))
     network, current_warnings = apply_terminal_currents(network, compute_load_scale(len(network.buses.number), values))
