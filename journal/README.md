@@ -31,6 +31,10 @@ names; [docs/](../docs) describes the present.
 - [Multipliers that are not prices](degenerate-prices.md)
 - [Explaining a result](explained-results.md)
 - [N-1 screening](contingencies.md)
+- [Constraint families](constraint-families.md)
+- [Shedding load within one run](priced-shortages.md)
+- [Naming the cause of shed load](shedding-causes.md)
+- [A shortage took feeders beyond their emergency limits](emergency-limits-as-constraints.md)
 
 ## Models and files
 
@@ -49,6 +53,9 @@ names; [docs/](../docs) describes the present.
 - [How the release check measures a feeder's error](release-check.md)
 - [Encoding a result in parallel](result-encoding.md)
 - [Generating grids that are feasible and still hard](generator.md)
+- [CGMES branches and shunts take their values from the archive](cgmes-electrical-values.md)
+- [Limits in amperes, limits with a direction, and emergency ratings](current-limits-and-emergency-ratings.md)
+- [One declaration of each result table](result-tables.md)
 
 ## The cluster
 
@@ -79,6 +86,7 @@ names; [docs/](../docs) describes the present.
 - [Backup and restore](backup.md)
 - [Upgrading one host at a time, and a worker that raises](rolling-upgrades.md)
 - [The web page's state, and the monitoring files](web-page.md)
+- [An identity for each machine](machine-identity.md)
 
 ## Measurements and audits
 
@@ -105,6 +113,27 @@ names; [docs/](../docs) describes the present.
 - [Review of the installation and the structure](structure-review.md)
 - [The campaign of request histories](history-campaign.md)
 - [The cost of the correctness fixes](cost-of-the-fixes.md)
+- [Scheduling the tests](test-scheduling.md)
+
+## Bugs found in 7f6e97a7
+
+Those that it listed as known issues are in the next section.
+
+- [A feeder's setpoints were never flagged stale](setpoints-lack-stale-flag.md)
+- [A feeder of 50 kW set its bus's price](small-feeder-sets-bus-price.md)
+- [A starting unit was sent to its `Pmin` at once](starting-unit-exceeds-its-ramp.md)
+- [An omitted `stored_kwh` reset a battery](stored-energy-carried-over.md)
+- [Equal forecasts had different objectives in the fault campaigns](campaign-forecasts-drain-batteries.md)
+- [A fuse that blew during the import removed its load](protection-trips-at-import.md)
+- [Only a line's first wire was rated](wire-ratings.md)
+- [An ungrounded secondary with a short cable was refused](ungrounded-section-refused.md)
+- [A 50 Hz model was told to set 60 Hz](base-frequency-advice.md)
+- [`grid add` uploaded any file that a model named](bundle-includes-outside-files.md)
+- [A forecast's `status` column was ignored](column-synonyms.md)
+- [A feasible case failed the release check behind a small transformer](voltage-error-behind-a-weak-branch.md)
+- [A voter that had lost its vote gave one revision two contents](forgotten-vote-splits-configuration.md)
+- [Two assumptions about etcd](etcd-meta-pages-and-versions.md)
+- [Hosts that were rebuilt from the directories of `cluster init` revived the initial tokens](init-revives-tokens.md)
 
 ## Bugs found in 09ab128
 
@@ -123,7 +152,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [raw-stored-states](raw-stored-states.md),
 [reboot-beside-a-dead-host](reboot-beside-a-dead-host.md),
 [pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md),
-[sole-writer-conflict](sole-writer-conflict.md),
 [antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
 [marginal-verdict-of-seed-9504](marginal-verdict-of-seed-9504.md),
 [ready-replica-lacks-restored-blobs](ready-replica-lacks-restored-blobs.md)
@@ -181,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Gateways and clients
 
+[sole-writer-conflict](sole-writer-conflict.md),
 [revoked-tokens](revoked-tokens.md),
 [late-writes](late-writes.md),
 [outdated-replica-reads](outdated-replica-reads.md),
