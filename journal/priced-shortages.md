@@ -11,6 +11,9 @@ rescales its costs, and continues. [docs/algorithm.md](../docs/algorithm.md#shor
   no solve below ended as `did not converge`. A surplus goes to the diagnosis, which then includes shedding.
 - **An overload's row has `abs(S)`, not its square.** It is then linear in the overload, concave in the flow, and one variable serves both ends and both kinds of limit.
 - **Prices are linear.** A slope would share shedding more evenly, but the optimum would no longer be that of the stated price.
+- **`price_per_mwh` stays the multiplier of the active balance.** At a partly shed bus, the lost-load price equals it plus the reactive price times the load's Q/P. It was 4,926 $/MWh at a bus of
+  `case14_ieee`, and 9,019 under congestion in `case5_pjm`. No penalty on shedding at constant power factor makes it equal by itself, since the shed Mvar have a value too. Publishing the
+  lost-load price instead would misprice a generator at that bus, and break the sum of the price components.
 
 ## Tuning
 

@@ -101,6 +101,16 @@ def test_partly_shed_bus_has_the_price_of_lost_load_on_any_base(price, base_mva)
     assert solution.price_per_mwh[LEAF_BUS] == pytest.approx(price, rel=1e-3)
 
 
+@pytest.mark.parametrize("name", ["capacity", "congestion", "reactive_deficit"])
+def test_partly_shed_load_costs_the_price_of_lost_load_at_its_power_factor(name):
+    network = SHORTAGES[name]()
+    solution, buses = solve_transmission(network, shortage=SHEDDING).solution, network.buses
+    is_partial = (solution.shed_mva.real > 0) & (solution.shed_mva.real < buses.load_mw)
+    load_price = solution.price_per_mwh + solution.prices.price_per_mvarh * buses.load_mvar / buses.load_mw
+    assert is_partial.any()
+    np.testing.assert_allclose(load_price[is_partial], SHEDDING.lost_load_price_per_mwh, rtol=1e-3)
+
+
 def test_overload_is_priced_once_per_branch_and_precedes_shedding():
     load = {"load_mw": 21.0, "load_mvar": 0.0, "shunt_mw": 0.0, "shunt_mvar": 0.0}
     network = update_rows(SHORTAGES["load_pocket"](), "buses", LEAF_BUS, **load)
