@@ -36,7 +36,17 @@ With priced limits it now continues to 10⁻⁴, and the stated amount is within
 `beyond_emergency_limits` and `rescaled_retry` are deleted. The early `rescaled` run, its wider windows and its warm cost weight stay, because normal limits
 still set extreme prices: without them, 20 congested grids took 1,733 iterations instead of 548.
 
-**Cost.** The standalone solves take 0.7 core-seconds per interval with 150 as-found feeders, about a seventh of the solve. They start cold.
+## Cost
+
+With the [new price of a voltage excess](small-feeder-sets-bus-price.md), against 7f6e97a7 on the as-found day, with `LocalSolver`. Each is one run, and every interval was published.
+
+| Grid | Warm iterations, mean | Core-seconds per warm interval |
+|---|---|---|
+| 200 feeders, unseen seed 7713, 24 intervals from 03:00, 16:30 and 18:30 | 22.5 before, 22.8 after | 6.7 before, 9.6 after |
+| 100 feeders on RTS-GMLC, seed 502, 17:00-21:00 | 28 before, 24 after | |
+
+The standalone solves take 1.3 of the added core-seconds, because they start cold. The rest was not attributed; twice as many feeders have a voltage excess.
+`degraded_optimality` matched Ipopt within 5·10⁻⁷ on seeds 8800-8813. It was stopped after four minutes in seed 8814, which tdopf solves in 18 iterations.
 
 ## Open
 
