@@ -5,6 +5,8 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.config_exchange import send_config
+from tdopf.cluster.supervisor.messages import REQUEST_VOTE, VoteRequest
+from tdopf.cluster.transport.method import RemoteError
 from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
 
@@ -41,6 +43,10 @@ def test_upgrade_is_confirmed_only_once_every_host_has_answered(tmp_path):
 
 
 def test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded(tmp_path, monkeypatch):
+    def read_blob(protocol_name):
+        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", [protocol_name])
+        return cluster.run(lambda context: context.blobs.get(ref))
+
     with start_deployment(tmp_path, "abcd", workers_per_host=0, roles=[Role.STORAGE]) as cluster:
         for name in "abcd":
             cluster.get_host(name).stop()
@@ -50,12 +56,18 @@ def test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded(tmp
         cluster.wait_until_ready()
         monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/1"])
         ref = cluster.run(lambda context: context.blobs.put(b"data"))
-        assert cluster.run(lambda context: context.blobs.get(ref)) == b"data"
+        assert read_blob("tdopf/1") == read_blob("tdopf/2") == b"data"
+
+        for name in "abc":
+            cluster.get_host(name).directory.raise_common_format_version(4)
+        with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
+            read_blob("tdopf/1")
+        assert read_blob("tdopf/2") == b"data"
 
         cluster.start_host("d")
         wait_until(lambda: all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc"))
         with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
-            cluster.run(lambda context: context.blobs.get(ref))
+            read_blob("tdopf/2")
         assert cluster.get_status().ready
 
 
@@ -66,6 +78,14 @@ def test_upgraded_hosts_adopt_no_configuration_from_an_earlier_release(tmp_path,
 
     with start_deployment(tmp_path, "abc", workers_per_host=0, roles=[Role.STORAGE]) as cluster:
         assert send_revision(2) == []
-        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/1"])
-        assert send_revision(3) == ["a", "b", "c"]
+        # A supervisor would complete a proposal that it has voted for.
+        predecessor = replace(cluster.config, revision=2)
+        request = VoteRequest(predecessor, 1, replace(predecessor, revision=3))
+        for protocol_name in ("tdopf/1", "tdopf/2"):
+            monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", [protocol_name])
+            assert send_revision(3) == ["a", "b", "c"]
+            with pytest.raises(RemoteError, match="upgrade the caller's tdopf"):
+                cluster.run(
+                    lambda context: context.rpc.call(predecessor.hosts[0].address, REQUEST_VOTE, request, timeout=60)
+                )
         assert [cluster.get_host(name).config.revision for name in "abc"] == [2] * 3

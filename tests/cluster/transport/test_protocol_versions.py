@@ -3,7 +3,13 @@ import json
 import pytest
 from msgspec import defstruct, inspect
 
-from tdopf.cluster.transport.versions import OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION
+from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
+from tdopf.cluster.transport.versions import (
+    OLDEST_PROTOCOL_VERSION,
+    PROTOCOL_NAMES,
+    PROTOCOL_VERSION,
+    SUPERSEDING_FORMAT_VERSIONS,
+)
 from tests.support.protocol_schema import SCHEMA_DIRECTORY, describe_methods, describe_type, is_compatible
 
 
@@ -15,6 +21,11 @@ def test_every_call_of_a_supported_protocol_version_is_still_served_compatibly(v
     changed = [name for name, types in recorded.items() if not is_compatible(types, current.get(name))]
     assert "storage.write_blob" in recorded
     assert not changed, "see docs/stored-formats.md; record an unreleased version with tests.support.protocol_schema"
+
+
+def test_every_release_of_an_earlier_directory_version_has_an_earlier_protocol():
+    assert set(SUPERSEDING_FORMAT_VERSIONS) == set(PROTOCOL_NAMES[1:])
+    assert SUPERSEDING_FORMAT_VERSIONS[PROTOCOL_NAMES[1]] == DIRECTORY_FORMAT_VERSION
 
 
 @pytest.mark.parametrize(

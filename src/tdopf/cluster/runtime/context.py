@@ -141,6 +141,6 @@ class NodeContext(ClusterContext):
             context.load_cert_chain(self.directory.certificate_path, self.directory.key_path)
         return context
 
-    def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
-        """An earlier release's ``cluster backup`` would silently omit what only the upgraded hosts store."""
-        return method is GET_STATUS or not self.directory.have_hosts_reached(4)
+    def _admits_legacy_call(self, method: Method[Any, Any], superseding_version: int) -> bool:
+        """An earlier release's backup would omit, and its garbage collection delete, what only upgraded hosts store."""
+        return method is GET_STATUS or not self.directory.have_hosts_reached(superseding_version)

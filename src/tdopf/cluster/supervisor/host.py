@@ -57,8 +57,8 @@ _MACHINE_EXCHANGE_INTERVAL_SECONDS = 2.0
 _MIN_REGISTRATION_DELAY_SECONDS = 0.05
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
 _MIN_REPLICA_BYTES = 128 << 20  # etcd preallocates this much.
-# An earlier release calls these without the vote and the checks that protect a majority's data.
-_UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
+# An earlier release could add a host of its own release, and lacks checks that protect a majority's data.
+_UNSAFE_LEGACY_METHODS = (messages.REQUEST_VOTE, messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
 
 
 class Supervisor:
@@ -156,8 +156,8 @@ class Supervisor:
         gateways = self._context.config.get_nodes(Role.GATEWAY)
         return {node.name: TOKEN_REPLACEMENT_PROBLEM for node in gateways if is_pending}
 
-    def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
-        return method not in _UNSAFE_LEGACY_METHODS or not self._directory.have_hosts_reached(4)
+    def _admits_legacy_call(self, method: Method[Any, Any], superseding_version: int) -> bool:
+        return method not in _UNSAFE_LEGACY_METHODS or not self._directory.have_hosts_reached(superseding_version)
 
     def _set_stopped(self, node_name: str, *, is_stopped: bool) -> Awaitable[None]:
         # A node that started from a cached configuration would be restarted a moment after it reports ready.

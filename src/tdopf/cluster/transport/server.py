@@ -13,7 +13,7 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import Method, RefusedError, RemoteError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.cluster.transport.versions import LEGACY_PROTOCOL_NAME, PROTOCOL_NAMES
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES, SUPERSEDING_FORMAT_VERSIONS
 from tdopf.formats.codec import decode_value, encode_value
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,8 @@ _ACCEPT_RETRY_SECONDS = 0.1
 class RpcServer:
     """Binds ``address`` on construction, and answers authenticated peers while ``serve`` runs.
 
-    A peer that speaks only ``LEGACY_PROTOCOL_NAME`` may call the methods for which ``admits_legacy_call`` is true.
+    A peer of an earlier protocol may call a method if ``admits_legacy_call`` is true for that method and the protocol's
+    entry in ``SUPERSEDING_FORMAT_VERSIONS``.
     """
 
     def __init__(
@@ -36,7 +37,7 @@ class RpcServer:
         address: Address,
         tls_context: ssl.SSLContext,
         handlers: Handlers,
-        admits_legacy_call: Callable[[Method[Any, Any]], bool] = lambda _: True,
+        admits_legacy_call: Callable[[Method[Any, Any], int], bool] = lambda *_: True,
     ) -> None:
         self._admits_legacy_call = admits_legacy_call
         tls_context.set_alpn_protocols(PROTOCOL_NAMES)
@@ -83,7 +84,8 @@ class RpcServer:
             if method_name not in self._handlers:
                 raise NotImplementedError(f"unknown method {method_name.decode()!r}")
             method, handler = self._handlers[method_name]
-            if connection.protocol_name == LEGACY_PROTOCOL_NAME and not self._admits_legacy_call(method):
+            superseding_version = SUPERSEDING_FORMAT_VERSIONS.get(connection.protocol_name or "")
+            if superseding_version and not self._admits_legacy_call(method, superseding_version):
                 raise RefusedError("every host runs a later tdopf release than the caller: upgrade the caller's tdopf")
             result = handler(decode_value(body, method.request_type))
             if isinstance(result, CoroutineType | asyncio.Future):
