@@ -1,6 +1,6 @@
 # Journal
 
-One file per key decision, with its options, measurements and failures, and one per [bug](#bugs-found-in-09ab128). A file describes the code at the commits that it
+One file per key decision, with its options, measurements and failures, and one per [bug](#bugs-found-in-7f6e97a7). A file describes the code at the commits that it
 names; [docs/](../docs) describes the present.
 
 ## The solver
@@ -117,7 +117,7 @@ names; [docs/](../docs) describes the present.
 
 ## Bugs found in 7f6e97a7
 
-Those that it listed as known issues are in the next section.
+Most of those that it listed as known issues are in the next section.
 
 - [A feeder's setpoints were never flagged stale](setpoints-lack-stale-flag.md)
 - [A feeder of 50 kW set its bus's price](small-feeder-sets-bus-price.md)

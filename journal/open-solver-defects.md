@@ -15,6 +15,7 @@ the iteration, which must be compared at full scale first. The reruns used 09ab1
 | The optimality test's missing seed 4 | It matches Ipopt, and is in the test now |
 | Feeders take the diagnosis's proximal weight as a sign of a stationary grid | Without that inference, 15 feasible cases and 15 infeasible ones have the same outcomes, and one takes one iteration less. The weight rises only while no violation remains |
 | `--coupling exact` and `single-step` at full scale | At seed 28402, both publish a cold forecast and two more. `exact` takes 17, 15 and 11 iterations. `single-step` takes 76, 58 and 68, and abandons each warm start |
+| A deficit that only a feeder of 3 to 10 kW removes, beyond its emergency limits | It is `infeasible` now that those limits are [constraints](emergency-limits-as-constraints.md). An independent test had also lost 9 of 585 deficits of up to 100 kW, some within the emergency limits; 09ab128 lost 78. Those were not rerun |
 | The price that differed with emergency limits | It is null now, and the test has that limit too |
 
 ## Reproduced
@@ -27,12 +28,11 @@ Each has a strict expected failure, in `tests/solver/test_known_*.py` unless its
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |
 | A rated branch of 1e-8 pu or less | [Mostly fixed](rated-bus-tie.md) |
 | A feeder without a power flow, with emergency limits | [Mostly fixed](collapsed-feeder-without-verdict.md) |
-| An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept. A discount of the emergency tier that is up to 128 times smaller changes nothing |
+| An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept. A discount of the emergency tier that is up to 128 times smaller changes nothing. These figures predate the [constraints](emergency-limits-as-constraints.md), which bound the rise to 6% |
 | A load without a power flow on either side of its jump | At a fixed bus voltage, the case fails the release check instead of getting a verdict |
 | A run that ends at an [unstable power flow](unstable-power-flow-within-limits.md) | The same, for a load beside a large capacitor. At a collapse, the branch that a run reaches changes with 0.1% of the load, so that input has no test |
 | A capability curve with a notch | The result costs 23% to 31% more than the dispatch beyond the notch, in 12 of 12 variants |
 | A spent search budget | 5 of 36 warm results cost more than holding all devices, by up to 1.6e-5 of the total |
-| A deficit that only feeders' excesses remove | A feeder of 3 to 10 kW that alone must relieve a branch of 10 MW does not converge. An independent test also lost 9 of 585 deficits of up to 100 kW, some within the emergency limits; 09ab128 lost 78. In the one that was traced, `rescaled_retry` fails too, and six neighbouring inputs are published, one of them 20 W away |
 | A night with a reactive surplus and ramp limits | Two buses show it, in `tests/solver/test_surplus_with_ramps.py`. Each verdict is true, so a fix needs later intervals' forecasts |
 | `generate --transmission` drops a load range | Only with an injected failure of one warm solve, in `tests/synthetic/test_feasibility.py` |
 

@@ -67,6 +67,6 @@ violated them; the rounding was wrongly suspected first.
 
 ## Open
 
-- **With feeders, a continuing shortage misses the target of 20.** Its first run takes 11-30 iterations with the search for held limits, and the confinement of loads 8-17 more.
+- **With feeders, a continuing shortage takes over 20 iterations.** Its first run takes 11-30 iterations with the search for held limits, and the confinement of loads 8-17 more.
 - The whole as-found day has not been run with `[shortage]` at full scale.
 - Without `[shortage]`, the verdict still comes from the diagnosis. These variables cannot replace it, since they do not cover a surplus, a circulating flow or a feeder's limits.

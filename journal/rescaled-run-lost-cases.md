@@ -10,4 +10,6 @@
 
 **Cost.** One more run in a solve that would have failed.
 
+**Replaced.** Both names were deleted when emergency limits became [constraints](emergency-limits-as-constraints.md). The test remains.
+
 **Test.** `tests/solver/test_rescaled_windows.py`.
