@@ -33,6 +33,27 @@ If the copied log is needed, as the newest or to complete a majority, both choic
 leaving it out if another disk is old. The recovery waits for `cluster resume`. Only a majority of copies starts by itself, because their former
 machines could form a quorum whatever the successors do.
 
+## Copied logs that have run
+
+The first version counted a log as a copy until its member's next rejoin, which may be months after a recovery started it. After one copy of
+the whole cluster, a later recovery therefore saw a majority of copies, and started a single successor's log beside its running former machine,
+which lost a write. Other recoveries waited for `cluster resume`, even with every host present.
+
+| Option | Result |
+|---|---|
+| Record that the machine has inherited the voter, before the start | Chosen. It assumes nothing that the start does not |
+| Replace each such voter once the cluster serves | It would exclude the former machines sooner, but empties one member after another just after an outage, each time with a vote missing |
+| Start copies only if every log is one | A `chown` of two hosts beside the replacement of the third still looks like a copy of the cluster |
+
+A majority of new machines in one outage, with one former machine running, therefore remains [not covered](../docs/etcd-safety.md#not-covered).
+
+## Two lost vote files
+
+A voter that caught up counted every answer, so two of five without their files caught up from each other, and a revision got two contents.
+Refusing every voter that abstains would block all of them after a power loss, and refusing those without a file would block the first start.
+Such a voter, or one with another machine's file, now counts only if all answer, as in the registration. An upgraded host that never voted
+writes an empty vote at its first start, so that its missing file is not taken for a lost one.
+
 ## Rollback with memory
 
 A machine that is reverted with its memory is identical to itself at the snapshot, so **no rule on that machine can keep it from voting** before it

@@ -213,3 +213,10 @@ def test_recovery_that_needs_the_log_of_a_predecessors_voter_waits_for_the_opera
 
 def test_cluster_that_was_copied_as_a_whole_recovers_by_itself():
     assert set(plan_recovery(dict.fromkeys("abc", MemberDisk(LogPosition(2, 9), has_foreign_voter=True)))) == set("abc")
+
+
+@pytest.mark.xfail(strict=True, reason="a majority of copied logs starts, although one former machine may still run")
+def test_recovery_with_two_copied_logs_of_three_waits_for_the_operator():
+    disks = {name: MemberDisk(LogPosition(2, 9), has_foreign_voter=name != "a") for name in "abc"}
+    with pytest.raises(RecoveryBlockedError):
+        plan_recovery(disks)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
+from tdopf.cluster.config.machines import UPGRADED_GENERATION
 from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.config_exchange import list_conflicting_hosts
 from tdopf.cluster.supervisor.config_voter import read_vote
@@ -58,6 +59,54 @@ async def test_voter_without_its_vote_abstains_until_it_has_caught_up(cluster, f
     assert cluster["b"].context.config == request.proposal
     await update_config(cluster.context, set_setting(2))
     assert cluster["c"].context.config == replace(set_setting(2)(request.proposal), revision=3)
+
+
+@pytest.mark.parametrize("fault", ["deleted", "old copy on a new machine"])
+async def test_two_of_five_voters_do_not_catch_up_from_each_other(tmp_path, fault):
+    async with run_scripted_cluster(tmp_path, "abcde") as cluster:
+        request, path = build_request(cluster, 1), cluster["b"].context.directory.config_vote_path
+        old_contents = path.read_bytes()
+        for name in "abc":
+            assert (await cluster[name].voter.cast_vote(request)).is_granted
+        await cluster["c"].disconnect()
+        cluster["a"].context.directory.config_vote_path.unlink()
+        if fault == "deleted":
+            path.unlink()
+        else:
+            await cluster["b"].disconnect()
+            path.write_bytes(old_contents)
+            await (await cluster.start_machine("successor", "b")).register()
+            assert cluster["successor"].record.is_registered
+        hosts = [cluster["a"], cluster.get("successor", cluster["b"])]
+
+        assert not any([await host.voter.catch_up() for host in hosts * 2])
+        await cluster["c"].connect()
+        for host in hosts:
+            assert await host.voter.catch_up()
+            assert read_vote(host.context.directory).accepted == request.proposal
+
+
+async def test_four_of_five_voters_catch_up_after_a_power_loss(tmp_path):
+    async with run_scripted_cluster(tmp_path, "abcde") as cluster:
+        await update_config(cluster.context, set_setting(1))
+        await cluster["e"].disconnect()
+        for name in "abcd":
+            await cluster[name].reboot()
+        assert all([await cluster[name].voter.catch_up() for name in "abcd"])
+
+
+async def test_four_of_five_upgraded_voters_that_never_voted_catch_up(tmp_path):
+    async with run_scripted_cluster(tmp_path, "abcde") as cluster:
+        await cluster["e"].disconnect()
+        hosts = [cluster[name] for name in "abcd"]
+        for host in hosts:
+            host.context.directory.config_vote_path.unlink()
+            host.context.directory.machine.update_record(generation=UPGRADED_GENERATION, known_generations={})
+            await host.reboot()
+        for host in hosts:
+            await host.register()
+            assert host.record.generation > UPGRADED_GENERATION
+        assert all([await host.voter.catch_up() for host in hosts])
 
 
 async def test_running_command_completes_no_majority_with_a_forgotten_vote(cluster):

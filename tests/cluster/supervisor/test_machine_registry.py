@@ -6,6 +6,7 @@ import socket
 import pytest
 
 from tdopf.cluster.config.machines import UNTAGGED
+from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.cluster.supervisor import hardware
 from tdopf.cluster.supervisor.operations import resume_cluster
@@ -108,6 +109,14 @@ async def test_retired_machine_votes_only_after_it_has_registered_and_caught_up_
     assert not host.voter.is_current() and await host.voter.catch_up()
 
 
+async def test_voter_that_a_machine_has_inherited_is_foreign_to_its_copy(cluster):
+    cluster["c"].context.directory.machine.update_record(has_inherited_voter=True)
+    await cluster["c"].reboot()
+    assert not cluster["c"].record.has_foreign_voter
+    await cluster["c"].disconnect()
+    assert (await cluster.start_machine("successor", "c")).record.has_foreign_voter
+
+
 async def test_only_the_kernels_event_of_a_new_vm_generation_is_reported(monkeypatch):
     sender, receiver = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     monkeypatch.setattr(hardware, "open_kernel_events", lambda: receiver)
@@ -163,6 +172,9 @@ def test_cluster_whose_hosts_were_all_copied_starts_and_replaces_its_voters(tmp_
             shutil.copytree(cluster.get_host(name).path, cluster.get_host(f"new-{name}").path)
             cluster.start_host(f"new-{name}")
         cluster.wait_until_ready()
+        # A later recovery must not count these logs as copies.
+        survey = cluster.run(lambda context: survey_members(context.config, context.rpc))
+        assert survey.probes and not any(probe.disk.has_foreign_voter for probe in survey.probes.values())
         for name in "abc":
             cluster.get_host(f"new-{name}").stop()
             cluster.start_host(f"new-{name}")

@@ -38,6 +38,12 @@ class MachineRecord(msgspec.Struct, frozen=True):
     is_registered: bool = False  # Every majority of the configuration's voters has a host that knows ``generation``.
     admitted_nodes: frozenset[str] = frozenset()  # The replicas for whose replica set the same holds.
     voter_tag: int | None = None  # Of this machine's own etcd voter; None while the voter is a predecessor's.
+    has_inherited_voter: bool = False  # A recovery has started the predecessor's voter on this machine.
+
+    @property
+    def has_foreign_voter(self) -> bool:
+        """Whether the host's former machine may still run the etcd voter."""
+        return self.voter_tag is None and not self.has_inherited_voter
 
 
 class MachineStore:

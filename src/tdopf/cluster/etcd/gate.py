@@ -207,6 +207,8 @@ class EtcdGate:
             member.replace_directory(follows_barrier=False)
         if mode is StartMode.BOOTSTRAP:
             member.machine.update_record(voter_tag=UNTAGGED)
+        elif member.machine.record.has_foreign_voter and member.machine.record.generation:  # 0 after a retirement.
+            member.machine.update_record(has_inherited_voter=True)
         return await member.run_until_exit(binary, peer_urls, bootstrap=mode is StartMode.BOOTSTRAP)
 
     async def _rejoin_cluster(self) -> int:

@@ -12,7 +12,7 @@ from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.machines import UPGRADED_GENERATION, intersects_every_majority, list_voter_hosts
+from tdopf.cluster.config.machines import UPGRADED_GENERATION, MachineView, intersects_every_majority, list_voter_hosts
 from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import adopt_config, adopt_newest_config, validate_successor
@@ -32,7 +32,7 @@ def read_vote(directory: ClusterDirectory) -> Vote:
     revision, vote = directory.get_config(max_age_seconds=0.0).revision, Vote(0, abstains=True)
     with suppress(ValueError, ValidationError):  # A damaged file counts as a lost one.
         vote = convert(json.loads(_read_vote_file(directory)), Vote)
-    return vote if vote.revision >= revision else Vote(revision, vote.promised_ballot, abstains=vote.abstains)
+    return vote if vote.revision >= revision else replace(vote, revision=revision, accepted_ballot=0, accepted=None)
 
 
 class ConfigVoter:
@@ -42,6 +42,11 @@ class ConfigVoter:
         # Of the file, while it is current. The record outlives the supervisor, but not a reboot.
         self._checksum = b""
         self._record = VolatileRecord(context.directory.config_vote_path)
+        # Directory version 4 wrote no file before the first vote.
+        is_upgraded = self._directory.machine.record.generation == UPGRADED_GENERATION
+        if is_upgraded and not self._directory.config_vote_path.exists():
+            with suppress(OSError):  # The file then counts as lost.
+                self._write_vote(Vote(context.config.revision), is_current=False)
 
     def is_current(self) -> bool:
         """Return whether this machine has caught up since it booted and registered, and has kept the file since."""
@@ -70,7 +75,9 @@ class ConfigVoter:
                 vote = replace(vote, accepted_ballot=request.ballot, accepted=request.proposal)
             self._write_vote(vote, is_current=is_current)
         machine = directory.machine.get_view({name: name for name in list_voter_hosts(request.predecessor)})
-        return replace(vote, is_granted=is_valid and not abstains, abstains=abstains, machine=machine)
+        is_incomplete = vote.abstains or UPGRADED_GENERATION < vote.machine.generation != machine.generation
+        is_granted = is_valid and not abstains
+        return replace(vote, is_granted=is_granted, abstains=abstains, machine=machine, is_incomplete=is_incomplete)
 
     async def catch_up(self) -> bool:
         """Return whether the host needs no further attempt: its vote is current, or it is no voter."""
@@ -94,9 +101,7 @@ class ConfigVoter:
     def trust_vote(self, accepts_data_loss: bool) -> None:
         """End an abstention, on the operator's statement that the file is no old copy, or that a loss is accepted."""
         vote = read_vote(self._directory)
-        # Directory version 4 wrote no file before the first vote.
-        is_lost = vote.abstains and self._directory.machine.record.generation != UPGRADED_GENERATION
-        if not self.is_current() and (accepts_data_loss or not is_lost):
+        if not self.is_current() and (accepts_data_loss or not vote.abstains):
             self._write_vote(replace(vote, abstains=False), is_current=True)
 
     async def _fetch_votes(self, config: ClusterConfig, ballot: int) -> list[Vote] | None:
@@ -107,12 +112,16 @@ class ConfigVoter:
         if any(vote.revision > config.revision for vote in votes.values()):
             await adopt_newest_config(self._context)
             return None
-        return list(votes.values()) if intersects_every_majority(voters, host_name, votes.keys()) else None
+        # A voter with an incomplete file may have forgotten the same vote, so it counts only if all answer.
+        names = {name for name, vote in votes.items() if not vote.is_incomplete or len(votes) == len(peers)}
+        return list(votes.values()) if intersects_every_majority(voters, host_name, names) else None
 
     def _compute_checksum(self, contents: bytes) -> bytes:
         return hashlib.sha256(b"%d\n" % self._directory.machine.record.generation + contents).digest()
 
     def _write_vote(self, vote: Vote, *, is_current: bool) -> None:
+        if is_current:
+            vote = replace(vote, machine=MachineView(self._directory.machine.record.generation))
         contents = json.dumps(to_builtins(vote)).encode()  # Unlike msgspec's encoder, this one keeps a setting of inf.
         checksum = self._compute_checksum(contents)
         if is_current:

@@ -254,7 +254,9 @@ class MachineRegistry:
 
 
 def _forget_identity(record: MachineRecord) -> MachineRecord:
-    return replace(record, generation=0, is_registered=False, admitted_nodes=frozenset(), voter_tag=None)
+    return replace(
+        record, generation=0, is_registered=False, admitted_nodes=frozenset(), voter_tag=None, has_inherited_voter=False
+    )
 
 
 def _has_original_replicas(directory: ClusterDirectory) -> bool:

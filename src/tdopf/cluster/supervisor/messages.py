@@ -34,7 +34,8 @@ class Vote(msgspec.Struct, frozen=True):
     accepted: ClusterConfig | None = None
     is_granted: bool = False  # In a reply: whether the request was granted.
     abstains: bool = False  # The voter has not caught up. In its file: an earlier file was lost.
-    machine: MachineView = MachineView()  # In a reply.
+    machine: MachineView = MachineView()  # In a reply: the voter's. In its file: the one that last caught up.
+    is_incomplete: bool = False  # In a reply: the file was lost, or is a copy from another machine.
 
 
 class MachineState(NamedTuple):
