@@ -21,6 +21,8 @@ been verified. `docs/etcd-safety.md` has the rules.
 
 **A wrong assumption.** A read does not always show the file. Until its next put, etcd answers for the newest keys from a
 cache, so the hashes differed while the records seemed equal. The comparison now writes a key first.
+Under load, two differing databases still passed as sources once. The code had two gaps that permit it: a timeout of that put was ignored, and a
+member was scanned before it had applied the put. A timeout now fails the comparison, and a linearizable read of each member precedes its scan.
 
 **Costs.** A member that needs a copy waits while two databases differ and nothing shows which is intact. Filling an empty
 directory transfers the leadership once or twice.

@@ -15,7 +15,7 @@ from tdopf.cluster.config.schema import NodeConfig, Role, compute_majority
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.directories import get_database_path, is_witness, mark_as_witness
 from tdopf.cluster.etcd.member_client import MemberClient
-from tdopf.cluster.etcd.messages import EtcdError, Json, KeyValue
+from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, Json, KeyValue
 from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.repair_plan import (
@@ -125,12 +125,10 @@ class StoreComparer:
 
         await asyncio.gather(*(read_hash(member) for member in revisions if revisions[member] >= revision))
         if len({sample.store_hash for sample in samples.values()}) > 1:
-            # Until its next put, etcd reads the newest keys from a cache, and would hide their damage in its file.
-            with suppress(EtcdError):
-                await self._etcd.put("etcd/compared", b"")
-            for member in members:
-                if member.name in samples:
-                    samples[member.name] = await self._scan_store(member, revision, samples[member.name])
+            sampled_members = [member for member in members if member.name in samples]
+            await self._invalidate_caches(sampled_members)
+            for member in sampled_members:
+                samples[member.name] = await self._scan_store(member, revision, samples[member.name])
         if samples:
             compact_revision = max(sample.store_hash.compact_revision for sample in samples.values())
             damaged_keys = frozenset[str]().union(*(sample.damaged_keys for sample in samples.values()))
@@ -154,6 +152,18 @@ class StoreComparer:
 
         await asyncio.gather(*map(read_revision, members))
         return revisions
+
+    async def _invalidate_caches(self, members: list[NodeConfig]) -> None:
+        """Until it applies a put, a member reads the newest keys from a cache, which hides their damage in its file."""
+        try:
+            await self._etcd.put("etcd/compared", b"")
+        except EtcdUnavailableError:
+            raise
+        except EtcdError:  # etcd refuses every put beyond its quota, and members must still rejoin.
+            return
+        for member in members:  # The scan is serializable, and only one member has acknowledged the put.
+            if not await self._etcd.is_member_serving(member.address, timeout=_READ_TIMEOUT_SECONDS):
+                raise EtcdUnavailableError(f"{member.name} stopped serving while its database was compared")
 
     async def _scan_store(self, member: NodeConfig, revision: int, sample: StoreSample) -> StoreSample:
         digest, damaged_keys = hashlib.sha256(), set()
