@@ -10,6 +10,7 @@ import pytest
 
 from tdopf.cluster.storage.disk import BlobStore
 from tdopf.cluster.storage.marks import MarkStore
+from tdopf.filesystem.durability import write_durably
 from tdopf.formats.result.files import write_result_directory
 
 
@@ -32,6 +33,15 @@ def test_summary_appears_only_after_the_result_is_durable(tmp_path, fsync_calls)
     before_summary = [path for path, entries in fsync_calls if "summary.json" not in entries]
     assert before_summary == [".", "summary.json.tmp", "buses.parquet", "."]
     assert fsync_calls[-1] == (".", {"summary.json", "buses.parquet"})
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_file_that_root_replaces_keeps_its_owner(tmp_path):
+    write_durably(path := tmp_path / "tokens.json", b"old")
+    os.chown(path, 65534, 65533)
+    write_durably(path, b"new")
+    status = path.stat()
+    assert (path.read_bytes(), status.st_uid, status.st_gid, status.st_mode & 0o777) == (b"new", 65534, 65533, 0o600)
 
 
 def test_restarted_blob_store_syncs_existing_directories(tmp_path, fsync_calls):

@@ -3,6 +3,7 @@
 import errno
 import os
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 TEMPORARY_SUFFIX = ".tmp"
@@ -34,10 +35,17 @@ def remove_durably(path: Path) -> None:
 
 
 def write_durably(path: Path, *parts: bytes | memoryview) -> None:
-    """Replace ``path`` by the concatenated ``parts``, with mode 0600. A power loss leaves the old or the new file."""
+    """Replace ``path`` by the concatenated ``parts``, with mode 0600. A power loss leaves the old or the new file.
+
+    A file that root replaces keeps its owner, so that a command with sudo leaves it readable for the nodes.
+    """
     descriptor, name = tempfile.mkstemp(suffix=TEMPORARY_SUFFIX, dir=path.parent)
     try:
         with os.fdopen(descriptor, "wb") as file:
+            if os.geteuid() == 0:
+                with suppress(FileNotFoundError, PermissionError):  # A network file system can map root to nobody.
+                    status = path.stat()
+                    os.fchown(descriptor, status.st_uid, status.st_gid)
             file.writelines(parts)
             file.flush()
             os.fsync(descriptor)
