@@ -11,6 +11,7 @@ from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.storage.digest import compute_blob_ref
 from testbed.cluster import wait_until
 from testbed.service import (
+    FEEDER_ROWS,
     format_interval,
     publish_forecast,
     run_forecast,
@@ -106,6 +107,13 @@ def test_correction_after_the_loss_of_its_origin_keeps_ramp_limits_or_fails(
         assert move_mw == pytest.approx(3 * RAMP_MW, abs=1e-3)
     else:
         assert case.status == "failed" and "measured_p_mw" in case.reason
+
+
+def test_lost_latest_result_does_not_stop_a_grid_without_storage_or_ramp_or_move_limits(cluster, client, add_model):
+    grid = add_model(feeder_rows=[row for row in FEEDER_ROWS if row["feeder"] == "regulators"])
+    publish_forecast(client, grid, 0)
+    lose_result(cluster, grid, 0)
+    publish_forecast(client, grid, 1)
 
 
 def test_stated_energy_replaces_a_lost_latest_result_without_ramp_or_move_limits(cluster, client, add_model):

@@ -8,6 +8,9 @@ from unittest.mock import patch
 
 import pytest
 
+from tdopf.cluster.backup.create import create_backup
+from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, ClusterClock
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, fetch_clock_state, follow_clock_state
@@ -78,6 +81,34 @@ def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable
             set_clock_error(cluster, -60 * DAY)
             cluster.start()
         assert not cluster.run(publish_and_correct_clock).result_expired
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lacks the gaps of a single machine's clock")
+def test_result_from_before_a_clock_correction_stays_readable_in_another_cluster(tmp_path, monkeypatch):
+    async def publish_and_back_up(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.elect_leader()
+        await grid.catalog.update_policy(grid.name, result_retention_seconds=30 * DAY)
+        set_clock_error(cluster, -60 * DAY)
+        with patch.object(time, "time", lambda: time.time_ns() / 1e9 - 60 * DAY):
+            case, *_ = await publish_history(grid, range(2))
+        set_clock_error(cluster, 0.0)
+        await create_backup(context, backup_directory, lambda *_: None)
+        return grid.name, case.case_id
+
+    async def restore_case(context):
+        await restore_backup(context, backup_directory, None, lambda *_: None)
+        await fetch_clock_state(context)
+        return await GridDriver(context).catalog.get_case(name, case_id)
+
+    enable_clock_faults(monkeypatch)
+    monkeypatch.setattr(CLUSTER_CLOCK, "state", None)
+    backup_directory = BackupDirectory(tmp_path / "backup")
+    with start_cluster(tmp_path / "source", roles=INFRASTRUCTURE_ROLES) as cluster:
+        name, case_id = cluster.run(publish_and_back_up)
+    with start_cluster(tmp_path / "target", roles=INFRASTRUCTURE_ROLES) as cluster:
+        assert not cluster.run(restore_case).result_expired
 
 
 def test_forecast_that_was_pending_during_a_suspension_is_overdue_at_the_first_read(tmp_path, monkeypatch):
