@@ -19,6 +19,10 @@ with a point of the efficiency curve between the DC and the AC power, the engine
 
 **Limit.** A result of 7f6e97a7 has no energy, so the first case after it starts from the model's, with a warning.
 
+**During an upgrade.** A coordinator of 7f6e97a7 copied the new column into its initial state, and solved without it. That result failed `tdopf verify`, and its
+replay cost 705.60 instead of 701.83 $/h. So results get `stored_kwh` only once every host is upgraded. Another name for the initial state's column was rejected:
+an earlier coordinator that takes over a started case keeps its initial state, whatever the name.
+
 **Tests.** `tests/local/test_stored_energy.py`, `tests/service/test_origins.py`, and `test_carried_energy_is_that_of_the_engines_storage`.
 
 **Tests that assumed the reset.** Those that expect equal optima from equal tables now state each battery's energy, which gives them their earlier inputs. One is worth a later look: with

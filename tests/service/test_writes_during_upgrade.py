@@ -8,7 +8,7 @@ from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
 from testbed.cluster import INFRASTRUCTURE_ROLES
 from testbed.deployment import start_deployment
-from testbed.service import encode_forecast, format_interval, write_grid
+from testbed.service import encode_forecast, format_interval, publish_forecast, write_grid
 
 REFUSED_WRITES = (
     lambda client: client.rotate_token("read"),
@@ -51,6 +51,27 @@ def test_gateway_refuses_until_the_last_host_reports_this_release(tmp_path):
             write(client)
         with pytest.raises(NotFoundError):
             client.get_grid("main")
+
+
+def test_result_states_stored_energy_only_once_every_host_is_upgraded(tmp_path):
+    """An earlier release would copy the column into an initial state, and solve the case without it."""
+    with (
+        start_deployment(tmp_path, "abc") as cluster,
+        Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        # The supervisors have read version 5 at their start, and so do not write the file again.
+        directories = [cluster.get_host(name).directory for name in "abc"]
+        for directory in directories:
+            directory.common_format_version_path.write_text("4\n")
+        for name in cluster.get_node_names(Role.COORDINATOR):
+            cluster.stop_node(name)
+            cluster.start_node(name)
+        assert "stored_kwh" not in publish_forecast(client, "main", 0).read_table("ders")
+
+        for directory in directories:
+            directory.record_hosts_upgraded()
+        assert publish_forecast(client, "main", 1).read_table("ders")["stored_kwh"].max() == 400
 
 
 def test_client_sends_none_of_them_to_a_gateway_of_an_earlier_release(monkeypatch):

@@ -26,6 +26,7 @@ class Services:
         self.rpc = context.rpc
         self.etcd = context.etcd
         self.blobs = context.blobs
+        self.directory = context.directory
         self.catalog = Catalog(context.etcd, context.blobs)
         self.parsers = ParserPool()
         self.priority = PriorityControl(self.catalog)

@@ -211,7 +211,11 @@ class CaseRunner:
         """Return the result and the output of ``store_files``. Meanwhile, the workers store the node parts."""
         results, solve_seconds = collect_results(batches), self._progress.phase_seconds["solve"]
         ordered = [results[index] for index in range(len(case.header.feeder_names))]
-        assembled = await run_computation(partial(case.assemble_result, master, transmission, ordered, solve_seconds))
+        # An earlier release would copy stored_kwh into the next case's initial state, and solve that case without it.
+        states_stored_energy = self._services.directory.have_hosts_reached(5)
+        assembled = await run_computation(
+            partial(case.assemble_result, master, transmission, ordered, solve_seconds, states_stored_energy)
+        )
         self._progress.start_phase("store")
         return assembled, *await store_files(self._services.blobs, assembled, initial_state)
 
