@@ -36,7 +36,10 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         assert [case["status"] for case in expected["cases"][:4]] == ["published", "failed", "published", "published"]
         expected["cases"] = [add_default_fields(case, Case) for case in expected["cases"]]
         expected["policy"] = add_default_fields(expected["policy"], GridPolicy)
-        assert read_contents(client) == expected
+        contents = read_contents(client)
+        if archive_path.name not in {f"version-{version}.tar.xz" for version in range(1, 5)}:
+            del contents["models"][len(expected["models"]) :]  # The import of its bundle may already have added one.
+        assert contents == expected
 
         first_case, latest_case = (client.get_case(GRID_NAME, format_interval(index)) for index in (0, 2))
         table = client.read_forecast(GRID_NAME, first_case.case_id)
