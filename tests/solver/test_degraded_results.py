@@ -254,6 +254,8 @@ def test_verification_refuses_an_excess_that_is_not_stated_exactly(overloaded_ca
     assert list_limits(replace_column("element", "line.a_b")) == ["missing_row"]
     summary = json.dumps(read_summary(files) | {"degraded": False}).encode()
     assert list_limits(files | {"summary.json": summary}) == ["degraded"]
+    summary = json.dumps(read_summary(files) | {"emergency_feeders": []}).encode()
+    assert list_limits(files | {"summary.json": summary}) == ["emergency_feeders"]
     with pytest.raises(InputError, match="format_version 1"):
         list_limits(files | {VIOLATIONS_FILE: encode_table(table.replace_schema_metadata({"format_version": "2"}))})
 

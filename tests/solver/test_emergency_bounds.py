@@ -1,5 +1,6 @@
 """Nothing outside a feeder takes it beyond its emergency limits, or further beyond them than it is by itself."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
@@ -142,17 +143,67 @@ def test_shortage_does_not_raise_an_unavoidable_overload(tmp_path, settings):
     )
 
 
-def test_shortage_does_not_lower_the_bus_of_a_weak_feeder_for_a_neighbours_draw(tmp_path):
-    create_grid(tmp_path, FREE_BUS, "Edit Load.town kw=600 kvar=100", ohms=40, **SHORTAGES[2])
-    (tmp_path / "large.dss").write_text(FEEDER.format(commands="Edit Load.town kw=20000", ohms=0.01, amps=2000))
-    rows = [{"feeder": name, "bus": 2, "model": f"{name}.dss"} for name in ("f", "large")]
-    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25, "voltage_price_per_pu_h": 1e4}
-    write_grid_directory(tmp_path, "case.m", rows, emergency_limits=limits, **SHORTAGES[1])
-    with LocalSolver(read_grid_directory(tmp_path, process_count=1), 1) as solver:
-        files, shed_mw = solve_load(solver, 100)
-    assert shed_mw > 0
-    assert find_worst_row(files, "voltage_min")["exceeds_emergency"]
-    assert read_rows(files, "buses.parquet")[1]["vm_pu"] > 1 - 2 * ALLOWANCE_MARGIN_PU
+def create_shared_bus_grid(directory, feeders, resistance_pu=0.0, **settings):
+    """Return a grid at the default prices, with a feeder for each name and keyword arguments of ``FEEDER``."""
+    network = TRANSMISSION.format(*FREE_BUS).replace("[1 2 0 0.01", f"[1 2 {resistance_pu} 0.01")
+    (directory / "case.m").write_text(network)
+    for name, values in feeders.items():
+        (directory / f"{name}.dss").write_text(FEEDER.format(amps=2000, **values))
+    rows = [{"feeder": name, "bus": 2, "model": f"{name}.dss"} for name in feeders]
+    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25}
+    write_grid_directory(directory, "case.m", rows, emergency_limits=limits, **settings)
+    return read_grid_directory(directory, process_count=1)
+
+
+@pytest.mark.parametrize("settings", SHORTAGES[:2])
+def test_shortage_keeps_a_feeder_within_the_limit_that_it_meets_only_above_1_pu(tmp_path, settings):
+    """A lower bus voltage would reduce the draw of its large neighbour."""
+    feeders = {
+        "weak": {"commands": "Edit Load.town kw=300 kvar=50", "ohms": 60},
+        "large": {"commands": "Edit Load.town kw=20000", "ohms": 0.01},
+    }
+    with LocalSolver(create_shared_bus_grid(tmp_path, feeders, **settings), 1) as solver:
+        assert not any(row["exceeds_emergency"] for row in read_rows(solve_load(solver, 50)[0]))
+        for load_mw, warm_start in itertools.product((80, 81, 85), (solver.warm_start, None)):
+            solver.warm_start = warm_start
+            files, deficit_mw = solve_load(solver, load_mw)
+            assert deficit_mw == pytest.approx(load_mw - 78.9, abs=0.2)
+            assert not files or not any(row["exceeds_emergency"] for row in read_rows(files))
+
+
+def test_normal_limit_of_a_neighbour_buys_no_emergency_overvoltage(tmp_path):
+    feeders = {
+        "low": {"commands": "Edit Load.town kw=8000", "ohms": 1.5},
+        "high": {"commands": "Edit Load.town kw=200 kvar=50\nEdit Transformer.head wdg=2 tap=1.105", "ohms": 0.3},
+    }
+    rows = read_rows(solve_grid(create_shared_bus_grid(tmp_path, feeders), None, process_count=1))
+    assert {row["feeder"] for row in rows} == {"low", "high"}
+    assert not any(row["exceeds_emergency"] for row in rows)
+
+
+def create_tiny_feeder_grid(directory, ohms):
+    """At 90 MW, the bus is at 0.975 pu. The feeder meets its limit at 1 pu with 275 ohms, and not with 350."""
+    feeders = {"tiny": {"commands": "Edit Load.town kw=50 kvar=10", "ohms": ohms}}
+    return create_shared_bus_grid(directory, feeders, resistance_pu=0.08, **SHORTAGES[1])
+
+
+def test_feeder_beyond_its_limit_by_itself_causes_no_shedding(tmp_path):
+    with LocalSolver(create_tiny_feeder_grid(tmp_path, 350), 1) as solver:
+        assert [solve_load(solver, load_mw)[1] > 0 for load_mw in (90, 110, 90, 90)] == [False, True, False, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a feeder cannot shed its own load")
+def test_tiny_feeder_at_its_limit_causes_no_more_shedding_than_its_load(tmp_path):
+    with LocalSolver(create_tiny_feeder_grid(tmp_path, 275), 1) as solver:
+        assert solve_load(solver, 90)[1] <= 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loaded network is not told from a low supply voltage")
+def test_voltage_drop_in_the_network_does_not_deepen_an_unavoidable_excess(tmp_path):
+    grid = create_shared_bus_grid(tmp_path, {"f": {"commands": "", "ohms": 3}}, resistance_pu=0.1)
+    with LocalSolver(grid, 1) as solver:
+        files = solve_load(solver, 80)[0]
+    assert not files or read_rows(files, "buses.parquet")[1]["vm_pu"] > 1 - 2 * ALLOWANCE_MARGIN_PU
 
 
 def test_unavoidable_overload_permits_no_undervoltage(tmp_path):

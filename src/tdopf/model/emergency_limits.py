@@ -11,7 +11,7 @@ from tdopf.model.arrays import BoolArray, FloatArray
 # The constants of the excess cost. A group's price falls from one unit of excess on, by at most its discount.
 VOLTAGE_EXCESS_UNIT_PU = 1e-3
 OVERLOAD_UNIT = 0.01  # The relative overload of an element of 1 MVA.
-OVERLOAD_DISCOUNT = 16.0
+OVERLOAD_DISCOUNT, VOLTAGE_DISCOUNT_FACTOR = 16.0, 8.0
 DEFAULT_VOLTAGE_PRICE_PER_PU_H, DEFAULT_OVERLOAD_PRICE_PER_MVAH = 200_000.0, 3_000.0
 # By how much a voltage, and a current, may be worse than in a feeder that exceeds emergency limits by itself.
 ALLOWANCE_MARGIN_PU, ALLOWANCE_RELATIVE_MARGIN = 0.002, 0.01
@@ -46,7 +46,7 @@ def compute_voltage_discount(weights: FloatArray) -> float:
 
     ``weights`` are the limits' affected loads over that of the feeder.
     """
-    return 2.0 ** round(math.log2(8 * max(float(np.linalg.norm(weights)), 1.0)))
+    return 2.0 ** round(math.log2(VOLTAGE_DISCOUNT_FACTOR * max(float(np.linalg.norm(weights)), 1.0)))
 
 
 @dataclass(frozen=True, slots=True)

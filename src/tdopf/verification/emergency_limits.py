@@ -76,6 +76,10 @@ def verify_excesses(summary: Mapping[str, Any], stated: Excesses, expected: Exce
         for name, value in summarize_excesses(expected).items()
         if summary.get(name, 0) != value
     ]
+    names = [name for name, rows in expected.items() if rows["exceeds_emergency"].any()]
+    if summary.get("emergency_feeders", names) != names:  # Earlier results lack it.
+        detail = f"stated {summary['emergency_feeders']}, recomputed {names}"
+        violations.append(Violation(None, "summary", "emergency_feeders", None, detail=detail))
     for feeder in sorted(stated.keys() | expected.keys()):
         violations += compare_rows(_EXCESS_TABLE, feeder or None, stated.get(feeder), expected.get(feeder))[:1]
     return violations

@@ -1,7 +1,8 @@
 """The constraints that a feeder's emergency limits become; docs/degraded-results.md has the rules.
 
-Each is its emergency limit, unless the feeder exceeds a limit of that kind by itself. Every bound is a function of the
-case's conditions and an ``Allowance``, so the standalone solves are only cached, and are no part of a checkpoint.
+Each is its emergency limit, unless the feeder exceeds a limit of that kind by itself. Currents are then widened, and
+voltages are priced. Every bound is a function of the case's conditions and an ``Allowance``, so the standalone solves
+are only cached, and are no part of a checkpoint.
 """
 
 from copy import copy
@@ -20,8 +21,9 @@ from tdopf.model.emergency_limits import (
 )
 from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.grid import FeederConditions
-from tdopf.solver.feeder.excess_pricing import ExcessPricing, set_emergency_bounds
-from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, Problem
+from tdopf.solver.feeder.devices import fix_devices
+from tdopf.solver.feeder.excess_pricing import ExcessPricing, add_emergency_prices, build_pricing, set_emergency_bounds
+from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.limited_phasors import measure_limit_values
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.standalone import StandaloneState, minimize_excesses, solve_power_flow
@@ -30,17 +32,20 @@ from tdopf.solver.feeder.violations import apply_bounds
 
 _UNLIMITED = (0.0, 100.0, 1e3)  # For a feeder without a power flow at the nominal voltage.
 _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accurately.
-_SMALLEST_PULL_RATIO = 4.0  # Of the gradient of an excess's cost over that of the draw's, by the bus voltage.
-_LARGEST_PRICE_FACTOR = 4.0**10
-_SHORTAGE_PRICE_PER_MWH = 2000.0
+# As an undervoltage deepens, currents peak where loads become impedances. A lower bound traps a run beyond that peak.
+_UNDERVOLTAGE_CURRENT_FACTOR = 1.25
+_SHORTAGE_PRICE_PER_MWH = 500.0  # At a lower price, a saving on the draws seldom pays for an emergency excess.
 
 
 class Allowance(NamedTuple):
-    """What a run has decided about a feeder that exceeds emergency limits by itself."""
+    """What applies in a run to a feeder that exceeds emergency limits by itself."""
 
     # If positive, no excess may be larger than the largest of its kind in the standalone solve at this bus voltage.
     reference_voltage: float = 0.0
-    price_factor: float = 1.0  # Of the excesses of the voltage limits of those kinds.
+
+
+def _has_shortage_price(subproblem: Subproblem) -> bool:
+    return bool(abs(subproblem.scalars["marginal_p"]) >= subproblem.price_scale * _SHORTAGE_PRICE_PER_MWH)
 
 
 class EmergencyBounds:
@@ -123,24 +128,33 @@ class EmergencyBounds:
             return LimitValues(*map(np.full_like, self._stated, _UNLIMITED))
         # A load's model can change within the range, so a current need not be largest at one of these voltages.
         (lowest, nominal, highest), values = self._voltages, self._ordinary_values[1]
-        scaled = values._replace(loading=values.loading * max(nominal / lowest, highest / nominal))
+        factor = max(nominal / lowest, highest / nominal, _UNDERVOLTAGE_CURRENT_FACTOR * self.exceeded_kinds[0])
+        scaled = values._replace(loading=values.loading * factor)
         if not (allowance.reference_voltage and (state := self._solve_standalone(allowance.reference_voltage))):
             return self._admit_values(*self._ordinary_values, scaled)
         low, high, loading = self._admit_values(*self._ordinary_values, scaled, state.values)
         caps = self._admit_largest_excesses(state.values)
         return LimitValues(np.maximum(low, caps[0]), np.minimum(high, caps[1]), np.minimum(loading, caps[2]))
 
-    def choose_shortage_allowance(self) -> Allowance | None:
-        """In a shortage the network gains from a lower bus voltage, so a voltage excess stays at the nominal one's."""
-        return Allowance(self._voltages.nominal) if self.exceeded_kinds[:2].any() else None
+    def build_pricing(
+        self, allowance: Allowance | None, formulation: Formulation, problem: Problem, prices: tuple[float, float]
+    ) -> ExcessPricing:
+        """Return the prices and bounds of a run. ``formulation`` may have confined loads.
 
-    def apply_allowance(
-        self, allowance: Allowance, pricing: ExcessPricing, formulation: Formulation, problem: Problem
-    ) -> None:
-        """Change ``pricing``, whose ``formulation`` may have confined loads, before a subproblem is built on it."""
-        if self.exceeded_kinds.any():
-            set_emergency_bounds(pricing, formulation, problem, self.compute_bounds(allowance))
-            pricing.groups["unit_cost"][:2][self.exceeded_kinds[:2]] *= allowance.price_factor
+        ``prices`` are the price scale, and the $/MWh of lost load, or 0 if none may be shed.
+        """
+        price_scale, lost_load_price = prices
+        feeder_mw, limit_mw = formulation.affected_loads.compute_amounts(self._conditions.load_kw)
+        is_priced = self.exceeded_kinds[:2] if allowance else np.zeros(2, np.bool_)
+        if is_priced.any() and lost_load_price:  # Otherwise a shortage would buy the excess of a small lateral.
+            limit_mw = np.full_like(limit_mw, feeder_mw)
+        pricing = build_pricing(formulation, problem, self._limits, price_scale, (feeder_mw, limit_mw))
+        if allowance and self.exceeded_kinds[2]:
+            bounds = self._stated._replace(loading=self.compute_bounds(allowance).loading)
+            set_emergency_bounds(pricing, formulation, problem, bounds)
+        if not is_priced.any():
+            return pricing
+        return add_emergency_prices(pricing, is_priced, feeder_mw, lost_load_price * price_scale / problem.limit_weight)
 
     def formulate_constraints(self, allowance: Allowance) -> tuple[Formulation, FeederConditions]:
         """Return the feeder with its bounds in place of its normal limits."""
@@ -157,54 +171,56 @@ class EmergencyBounds:
 
         A reference voltage needs the bus voltage nearly final, and the devices not yet fixed.
         """
-        options, barrier = subproblem.options, subproblem.scalars["barrier"]
-        if not self.exceeded_kinds.any() or barrier > options.rounding_barrier:
+        is_final = subproblem.scalars["barrier"] <= subproblem.options.allowance_barrier
+        is_due = is_rounding or (is_final and not formulation.compiled.devices)
+        if not is_due or allowance.reference_voltage or self.exceeded_kinds.tolist() != [False, False, True]:
             return allowance
-        kind = None if is_rounding else self._find_underpriced_kind(subproblem)
-        if kind is not None and self._find_excesses(formulation, subproblem)[kind]:
-            factor = min(_SMALLEST_PULL_RATIO * allowance.price_factor, _LARGEST_PRICE_FACTOR)
-            allowance = allowance._replace(price_factor=factor)
-        if is_rounding or (barrier <= options.allowance_barrier and not formulation.compiled.devices):
-            values, state = measure_limit_values(formulation, subproblem), subproblem.export_state()
-            voltage = self._choose_reference_voltage(allowance, values, float(subproblem.scalars["voltage"]))
-            allowance = allowance._replace(reference_voltage=voltage)
-            subproblem.import_state(state)
-        return allowance
+        voltage = self._find_avoidable_excess(formulation, subproblem, self.exceeded_kinds)
+        return allowance._replace(reference_voltage=voltage)
+
+    def correct_devices(self, formulation: Formulation, subproblem: Subproblem) -> None:
+        """Fix the rounded devices at their standalone positions, if those give a smaller voltage excess.
+
+        That excess has only a price, and a step of the master can leave a far higher one on the draw during rounding.
+        """
+        kinds = self.exceeded_kinds & [True, True, False]
+        voltage = self._find_avoidable_excess(formulation, subproblem, kinds) if kinds.any() else 0.0
+        if voltage and (state := self._solve_standalone(voltage)):
+            fix_devices(subproblem, state.control[subproblem.first_ratio :].tolist())
 
     def choose_diagnosis_voltage(self, allowance: Allowance, subproblem: Subproblem) -> float:
-        """A diagnosis has no price to raise, so after a shortage it asks for the most favourable ordinary voltage."""
+        """A diagnosis has no prices, so after a shortage it asks for the most favourable ordinary voltage."""
         is_low, is_high, _ = self.exceeded_kinds
-        price = abs(subproblem.scalars["marginal_p"]) / subproblem.price_scale
-        if is_low == is_high or (allowance.price_factor == 1 and price < _SHORTAGE_PRICE_PER_MWH):
+        if is_low == is_high or not _has_shortage_price(subproblem):
             return allowance.reference_voltage
         return self._voltages.highest if is_low else self._voltages.lowest
 
-    def _find_excesses(self, formulation: Formulation, subproblem: Subproblem) -> BoolArray:
-        return measure_limit_values(formulation, subproblem).find_exceeded_kinds(self._stated, _TOLERANCE)
+    def has_excess_in_shortage(self, formulation: Formulation, subproblem: Subproblem) -> bool:
+        """Return whether a voltage is beyond its emergency limit, at a bus price that may have paid for that."""
+        if not (self.exceeded_kinds[:2].any() and _has_shortage_price(subproblem)):
+            return False
+        values = measure_limit_values(formulation, subproblem)
+        return bool(values.find_exceeded_kinds(self._stated, _TOLERANCE)[:2].any())
 
-    def _find_underpriced_kind(self, subproblem: Subproblem) -> int | None:
-        """Return the exceeded kind of voltage limit whose price is small beside what its excess saves on the draw."""
-        if not self.exceeded_kinds[:2].any():
-            return None
-        scalars, (_, p, q) = subproblem.scalars, subproblem.work.response[:3, BY_VOLTAGE]
-        draw_gradient = float(scalars["marginal_p"] * p + scalars["marginal_q"] * q)
-        group = subproblem.pricing.groups[kind := int(draw_gradient < 0)]
-        pull = subproblem.problem.limit_weight * subproblem.iterate.dual[group["start"] : group["end"]].sum()
-        return kind if self.exceeded_kinds[kind] and pull < _SMALLEST_PULL_RATIO * abs(draw_gradient) else None
+    def _find_avoidable_excess(self, formulation: Formulation, subproblem: Subproblem, kinds: BoolArray) -> float:
+        """Return the rounded bus voltage if controls could reduce the largest excess of one of ``kinds``, else 0."""
+        values, state = measure_limit_values(formulation, subproblem), subproblem.export_state()
+        voltage = self._compare_with_standalone(values, float(subproblem.scalars["voltage"]), kinds)
+        subproblem.import_state(state)  # The standalone solves have overwritten it.
+        return voltage
 
-    def _choose_reference_voltage(self, allowance: Allowance, values: LimitValues, bus_voltage: float) -> float:
-        """Return ``bus_voltage``, rounded, if the controls could give smaller excesses than ``values`` there."""
+    def _compare_with_standalone(self, values: LimitValues, bus_voltage: float, kinds: BoolArray) -> float:
         voltage = ALLOWANCE_MARGIN_PU * round(bus_voltage / ALLOWANCE_MARGIN_PU)
-        if allowance.reference_voltage or not self._ordinary_values:
-            return allowance.reference_voltage
+        if not self._ordinary_values:
+            return 0.0
 
         def is_avoidable(least: LimitValues) -> bool:
             is_larger = values.find_exceeded_kinds(self._admit_largest_excesses(least), _TOLERANCE)
-            return bool((is_larger & self.exceeded_kinds).any())
+            return bool((is_larger & kinds).any())
 
         # The estimate spares most feeders a second standalone solve.
         weights = [np.interp(bus_voltage, self._voltages, row) for row in np.eye(3)]
         estimate = LimitValues(*(np.dot(weights, each) for each in zip(*self._ordinary_values, strict=True)))
         if is_avoidable(estimate) and (state := self._solve_standalone(voltage)) and is_avoidable(state.values):
             return voltage
-        return allowance.reference_voltage
+        return 0.0
