@@ -1,5 +1,7 @@
 # Degraded results
 
+These figures predate [emergency limits as constraints](emergency-limits-as-constraints.md) and the [price per MW](small-feeder-sets-bus-price.md).
+
 **Problem.** With utility feeders at 0.95-1.05 pu and their own ratings, some feeder is outside its limits in every interval.
 The [first design](#the-first-design-the-least-violation) then took 80-900 iterations or failed. It also ran 73 MW of peaking
 plant to take a 25 kVA transformer from 128% to 126%, and published 0.853 pu where 0.90 was reachable.

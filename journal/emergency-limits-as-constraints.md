@@ -15,7 +15,8 @@
 | The least excess at 1 pu, for each limit | Not built: the same at 1 pu, and a supply of 0.9997 pu would be infeasible |
 | The least excess at the actual bus voltage | Not built: it does not restrict the bus voltage |
 | Power flows at 0.95, 1 and 1.05 pu | A false verdict on the meshed network, whose currents peak between those voltages. Each current now also gets 5% |
-| **Hard if it holds at 1 pu; otherwise a range, with three rules against its misuse** | Chosen |
+| Hard if it holds at 1 pu; otherwise that range, for voltages too | An independent test broke it: a neighbour's normal limit took a feeder from 1.094 to 1.148 pu, and a shortage took one from 0.916 to 0.81 pu |
+| **Hard if it holds at 1 pu; otherwise the range for currents, and a price for voltages** | Chosen |
 
 The rules came from these failures. The grid is the as-found day with 100 feeders, in which 30% of the units trip. Each figure is one run.
 
@@ -24,9 +25,14 @@ The rules came from these failures. The grid is the as-found day with 100 feeder
 | A bound for each limit, renewed whenever the bus voltage moves | 58, and 405 on a neighbouring commit. One feeder's bounds changed six times at a barrier of 6·10⁻⁶ | 0.826 |
 | The range alone | 83 | 0.810 |
 | A bound on the largest excess, set once; the price raised up to 256-fold during the run | Stopped unconverged, beyond 100. The capacitors of EPRI ckt7 opened, and it was rounded there | |
-| **That bound, set for 1 pu when the run takes in shedding** | 64 | 0.888 |
+| That bound, set for 1 pu when the run takes in shedding | 64. But a 50 kW feeder then shed up to 51 MW without a shortage, depending on the start | 0.888 |
+| A price of 300 MW of lost load per pu; of 100 times the feeder's load | 53; 53. A current bound below the currents' peak trapped the run at a low voltage | 0.752 |
+| The same, with currents widened by 25% | 84. A small lateral's excess was still cheap | 0.817 |
+| **The same, with every voltage counted as the whole feeder** | 49 | 0.900 |
 
 The wrong guess was that a feeder can see what its excess buys. Here the neighbours' draws paid for the lower bus voltage.
+A price that rose within the run until the feeder's own saving no longer paid gave no verdict for deficits of 0.03-0.18 MW, and is gone.
+With a price alone, a cold run was rounded at a transient price, at the lowest tap and 0.67 pu. The standalone positions now replace such ones.
 
 ## The verdict
 
@@ -50,8 +56,9 @@ The standalone solves take 1.3 of the added core-seconds, because they start col
 
 ## Open
 
-- Without `[shortage]`, a neighbour's draw can still pay for a bus voltage of 0.95 pu at a feeder that is beyond a voltage limit by itself.
-- A feeder does not shed its own load. One fraction couples all of its loads, which the tree's factorization cannot represent. It would fit as a priced variable of the master,
+- A loaded network's voltage drop deepens an excess that a feeder has by itself, at ordinary prices. Only shedding could prevent it, and nothing tells it from a low supply voltage.
+- With an undervoltage and an overvoltage at one bus, a verdict can assume the lowest bus voltage, and so understate the deficit.
+- A feeder does not shed its own load, so one of 50 kW at its limit can shed 50 MW at its bus. One fraction couples all of its loads, which the tree's factorization cannot represent. It would fit as a priced variable of the master,
   with the feeder's derivatives from a second linearization.
 
 **Tests.** `tests/solver/test_emergency_bounds.py`. The same change ends the crash of a feeder without a limited voltage.

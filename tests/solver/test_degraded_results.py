@@ -1,5 +1,6 @@
 """Cases whose feeders cannot meet their normal limits, in a grid that declares emergency limits."""
 
+import itertools
 import json
 from dataclasses import replace
 
@@ -213,7 +214,9 @@ def test_branch_that_only_a_feeders_excess_relieves_gives_a_degraded_result(tmp_
     assert expected_pu - 4e-3 <= vm_pu <= expected_pu + 1e-3
 
 
-@pytest.mark.parametrize(("load_kw", "voltage_pu"), [(3, 0.8), (10, 0.85), (300, 0.88), (300, 0.6), (3000, 0.85)])
+@pytest.mark.parametrize(
+    ("load_kw", "voltage_pu"), [*itertools.product([3, 5, 7, 10], [0.8, 0.85]), (300, 0.88), (300, 0.6), (3000, 0.85)]
+)
 def test_branch_that_no_permitted_excess_relieves_is_the_cause(tmp_path, load_kw, voltage_pu):
     """The deficit is the one at the feeder's emergency limit of 0.9 pu, and not at the bus's minimum of 0.7 pu."""
     grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)

@@ -48,7 +48,8 @@ def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
     forecast = parse_forecast(table, index_grid(grid)) if table else None
 
     def list_iteration_counts(iteration_budget):
-        options = replace(DEFAULT_OPTIONS, search_work_limit=iteration_budget * len(grid.feeders))
+        # A release within the run would leave no limit for the search to release.
+        options = replace(DEFAULT_OPTIONS, release_barrier=0.0, search_work_limit=iteration_budget * len(grid.feeders))
         files = solve_grid(grid, forecast, process_count=1, options=options)
         return [int(entry.split(":")[-1]) for entry in json.loads(files["summary.json"])["solve_path"]]
 
