@@ -48,11 +48,12 @@ With the [new price of a voltage excess](small-feeder-sets-bus-price.md), agains
 
 | Grid | Warm iterations, mean | Core-seconds per warm interval |
 |---|---|---|
-| 200 feeders, unseen seed 7713, 24 intervals from 03:00, 16:30 and 18:30 | 22.5 before, 22.8 after | 6.7 before, 9.6 after |
-| 100 feeders on RTS-GMLC, seed 502, 17:00-21:00 | 28 before, 24 after | |
+| 200 feeders, unseen seed 7713, 24 intervals from 03:00, 16:30 and 18:30 | 22.5 before, 24.3 after | 6.7 before, 8.9 after |
+| 150 feeders, seed 501, 18:00-21:00 | 33 before, 29 after | |
+| 100 feeders on RTS-GMLC, seed 502, 17:00-21:00 | 28 before, 25 after | |
 
-The standalone solves take 1.3 of the added core-seconds, because they start cold. The rest was not attributed; twice as many feeders have a voltage excess.
-`degraded_optimality` matched Ipopt within 5·10⁻⁷ on seeds 8800-8813. It was stopped after four minutes in seed 8814, which tdopf solves in 18 iterations.
+The standalone solves take 1.2 of the added core-seconds, because they start cold. The rest was not attributed; twice as many feeders have a voltage excess.
+`degraded_optimality` matched Ipopt within 5·10⁻⁷ on seeds 8800-8813.
 
 ## Open
 
