@@ -63,3 +63,8 @@ The standalone solves take 1.2 of the added core-seconds, because they start col
   with the feeder's derivatives from a second linearization.
 
 **Tests.** `tests/solver/test_emergency_bounds.py`. The same change ends the crash of a feeder without a limited voltage.
+
+## At full scale
+
+`real_day --as-found --feeders 2400 --seed 60413 --hours 18.75-20.1 --local --processes 12`, once, on a busy machine at 53303bd0, which precedes the price for unavoidable voltages.
+All 16 intervals were published. The seven from 19:30 shed up to 249 MW. Warm solves took 76 iterations at the median and 152 at most, and over half of them were in `loads_confined`.

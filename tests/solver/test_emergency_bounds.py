@@ -10,7 +10,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU, ALLOWANCE_RELATIVE_MARGIN
-from tdopf.solver.interface import InfeasibleError
+from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from testbed.grids import write_grid_directory
 from tests.solver.test_excess_prices import read_rows
 
@@ -204,6 +204,26 @@ def test_voltage_drop_in_the_network_does_not_deepen_an_unavoidable_excess(tmp_p
     with LocalSolver(grid, 1) as solver:
         files = solve_load(solver, 80)[0]
     assert not files or read_rows(files, "buses.parquet")[1]["vm_pu"] > 1 - 2 * ALLOWANCE_MARGIN_PU
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict assumes the lowest bus voltage")
+def test_deficit_beside_opposite_excesses_is_what_must_be_shed(tmp_path):
+    feeders = {
+        "low": {"commands": "Edit Load.town kw=8000", "ohms": 3},
+        "high": {"commands": "Edit Load.town kw=200 kvar=50\nEdit Transformer.head wdg=2 tap=1.16", "ohms": 0.3},
+    }
+    amounts_mw = []
+    for settings in SHORTAGES[:2]:
+        with LocalSolver(create_shared_bus_grid(tmp_path, feeders, **settings), 1) as solver:
+            amounts_mw.append(solve_load(solver, 96)[1])
+    assert amounts_mw[0] == pytest.approx(amounts_mw[1], abs=0.2)
+
+
+@pytest.mark.xfail(strict=True, raises=ConvergenceError, reason="the verdict assumes fractional taps")
+def test_case_without_its_stated_deficit_is_published(tmp_path):
+    with LocalSolver(create_grid(tmp_path, FIXED_BUS, REGULATOR), 1) as solver:
+        deficit_mw = solve_load(solver, 100)[1]
+        assert solve_load(solver, 100 - deficit_mw - 0.002)[0]
 
 
 def test_unavoidable_overload_permits_no_undervoltage(tmp_path):
