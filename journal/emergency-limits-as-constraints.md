@@ -62,6 +62,20 @@ The standalone solves take 1.2 of the added core-seconds, because they start col
 - A feeder does not shed its own load, so one of 50 kW at its limit can shed 50 MW at its bus. One fraction couples all of its loads, which the tree's factorization cannot represent. It would fit as a priced variable of the master,
   with the feeder's derivatives from a second linearization.
 
+A second independent test, of about 270 solves on two buses, broke the price for unavoidable voltages in both directions. `tests/solver/test_known_emergency_excesses.py` has its seven inputs.
+
+| Input | Outcome | 7f6e97a7 |
+|---|---|---|
+| 12 MW with an unavoidable undervoltage, behind a resistance of 0.2 pu, at a third of the capacity | `infeasible`, also with `[shortage]` | Published |
+| 25 kW, overloaded by itself, at a bus of 0.91 pu | `infeasible`, or 16 MW shed | Published |
+| 0.5 MW behind 0.6 pu; behind 0.3 pu | 13 of 15 MW shed; 2,269 instead of 69 $/MWh | No shedding; 217 $/MWh |
+| 50 or 300 kW beside 20-40 MW of constant impedance, in a shortage | From 0.878 to 0.798 pu; from 0.826 to 0.804 pu | Not compared |
+| A lateral of 20 kW whose tap can give 0.825 pu | 0.750 pu | 0.811 pu |
+
+No price suits both ends: one that a shortage cannot pay makes a small feeder shed its bus, and a lower one is bought. Two reworks each moved the fault instead of removing it.
+The missing variable is the feeder's own shed load. With it, the emergency limits could be plain constraints whose cost is at most the value of the feeder's load, in place of the
+allowances, the raised price and the threshold of 500 $/MWh. That is untried, and should come before any further rule.
+
 **Tests.** `tests/solver/test_emergency_bounds.py`. The same change ends the crash of a feeder without a limited voltage.
 
 ## At full scale

@@ -16,7 +16,7 @@ Every figure here is one sample on 32 cores, of which other jobs used 8 to 14. *
 | `scripts/test` unsets `PYTHONDONTWRITEBYTECODE` | Where it was set: a cluster's start, 9.3 to 8.1 core-seconds; a worker's collection, 19 to 8.7 |
 | `.ci/run` collects the tests once during the compilation | The workers' start, 39 to 17 s |
 | The unit of work is one test, or a file's tests that share a module's fixture | `test_tokens_after_loss.py` was one unit of 355 s; its longest test takes 70 s |
-| Longest first, by `tests/durations.json`, on three quarters of the cores | The sum over the workers falls from 960 to 480 s (computed) |
+| Longest first, by `tests/durations.json` | With 24 workers, the sum over them falls from 960 to 480 s (computed) |
 | A campaign adds its six grids three at a time | 22 s on 8 cores. No paired run; one by one, on a saturated machine, it took 200-250 s |
 
 An xdist worker starts a test only once it has the next one, so its own longest-first order would give each campaign's worker another long unit.
@@ -28,7 +28,14 @@ An xdist worker starts a test only once it has the next one, so its own longest-
 |---|---|---|---|
 | 32 workers, 8 of them at niceness 19 | 1,326 | 15,300 | The 8 got 0.6 cores in all, and two solver tests reached the timeout of 900 s. A status probe found a cluster not ready |
 | 32 workers, each in its own session, 8 at niceness 10 | 1,071 | 14,900 | The rest ended after 830 s, but both campaigns reached the timeout. An import took 40 s instead of 5, and 60 grids missed deadlines |
-| The present schedule: 24 workers, 6 at niceness 10 | 1,046 | 14,500 | Beside the other jobs and further tests, the machine was still saturated: both campaigns reached the timeout, and 60 grids missed deadlines |
+| 24 workers, 6 at niceness 10 | 1,046 | 14,500 | Beside the other jobs and further tests, the machine was still saturated: both campaigns reached the timeout, and 60 grids missed deadlines |
+
+On a machine that was nearly idle, with the time of all of `.ci/run`:
+
+| Workers | Wall, s | CPU, core-seconds | The three-host campaign, s |
+|---|---|---|---|
+| 24, beside about six busy cores, at 8a5328c1 | 816 | 14,100 | 716 |
+| **18, beside one or two, at e252dc25** | 579 | 10,900 | 346 |
 
 **Wrong guess: cluster tests mostly wait.** They use about one core each, and a campaign four or five. With 24 workers the demand is about 31 cores.
 Imports run at niceness 19 and studies at 5, so they suffer first on a saturated machine, and a campaign's fault lasts until both have made progress.
