@@ -10,7 +10,7 @@ from tdopf.model.emergency_limits import EmergencyLimits
 from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, scale_rows
 
 _BANDS = 4.0 ** np.arange(-11, 16)
-_LARGEST_HELD_EXCESS = 1e-6  # Of half of a squared magnitude.
+_LARGEST_HELD_NORM = 1e-4
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,7 @@ class LimitGroup:
     gain: np.ndarray
     unit_cost: float  # $/h
     largest_discount: float
+    weights: np.ndarray | float = 1.0  # The factor of ``gain`` that is due to the affected load.
 
     def compute_excesses(self, x):
         return np.maximum(self.gain * (abs(self.phasors @ x) ** 2 - self.bound**2) / 2, 0)
@@ -38,7 +39,7 @@ class LimitGroup:
     def find_cheapest_band(self, x):
         """Return the band in which the variables ``x`` cost least, and that cost in $/h."""
         norm = np.linalg.norm(excesses := self.compute_excesses(x))
-        if (excesses <= _LARGEST_HELD_EXCESS * abs(self.gain)).all():
+        if np.linalg.norm(excesses / self.weights) <= _LARGEST_HELD_NORM:
             return 0.0, self.unit_cost * norm
         # Adjacent bands cost the same at the norm that has their geometric mean as its ideal band.
         means = 2 * _BANDS[:-1]
@@ -55,8 +56,8 @@ def list_limit_groups(limits, voltages, voltage_bounds, affected_mw, loadings, l
     ones, current_gain = np.ones(len(loading_mva)), np.sqrt(loading_mva) / constants.OVERLOAD_UNIT
     current_cost = limits.overload_price_per_mvah * constants.OVERLOAD_UNIT
     return [
-        LimitGroup(voltages, low, np.minimum(low, limits.voltage_min_pu), -gain, cost, discount),
-        LimitGroup(voltages, high, np.maximum(high, limits.voltage_max_pu), gain, cost, discount),
+        LimitGroup(voltages, low, np.minimum(low, limits.voltage_min_pu), -gain, cost, discount, weights),
+        LimitGroup(voltages, high, np.maximum(high, limits.voltage_max_pu), gain, cost, discount, weights),
         LimitGroup(loadings, ones, limits.rating_scale * ones, current_gain, current_cost, constants.OVERLOAD_DISCOUNT),
     ]
 
