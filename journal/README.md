@@ -114,6 +114,7 @@ names; [docs/](../docs) describes the present.
 - [The campaign of request histories](history-campaign.md)
 - [The cost of the correctness fixes](cost-of-the-fixes.md)
 - [Scheduling the tests](test-scheduling.md)
+- [What the fixes of 7f6e97a7's known bugs cost at full scale](cost-of-the-known-bugs-fixes.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -22,3 +22,6 @@ states 120 kV on a 30 kV winding, so that is ignored with a warning. A branch wi
 magnitudes, which no ratio and shunts give, so it is refused.
 
 **Test.** `tests/formats/powsybl/test_cgmes_electrical_values.py`.
+
+**A lost test input.** The comparison with pypowsybl's power flow now needs an archive, and so has its IEEE 14-bus network in place of the 300-bus one. pypowsybl does not solve its own CGMES export of the
+latter, from a flat start, a DC start or the solved state.
