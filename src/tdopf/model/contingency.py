@@ -5,6 +5,8 @@ from enum import StrEnum
 
 import numpy as np
 
+from tdopf.model.arrays import IntegerArray
+from tdopf.model.branch_ratings import RatingName, select_rating
 from tdopf.model.grid import GridHeader
 from tdopf.model.shortage import subtract_shed_load
 from tdopf.model.solution import TransmissionSolution
@@ -67,7 +69,33 @@ def create_operating_point(
     return OperatingPoint(replace(network, buses=buses, secondary_costs=None), replace(solution, shed_mva=None))
 
 
+def apply_outage_limits(
+    network: TransmissionNetwork, rating: RatingName, rating_scale: float, voltage_margin_pu: float
+) -> TransmissionNetwork:
+    """Return ``network`` with the limits that apply after an outage in place of those of the intact network."""
+    buses, branches = network.buses, select_rating(network.branches, rating)
+    currents = None if branches.max_mva_per_pu is None else rating_scale * branches.max_mva_per_pu
+    lowest_pu, highest_pu = buses.voltage_min_pu - voltage_margin_pu, buses.voltage_max_pu + voltage_margin_pu
+    return replace(
+        network,
+        buses=replace(buses, voltage_min_pu=lowest_pu, voltage_max_pu=highest_pu),
+        branches=replace(branches, rating_mva=rating_scale * branches.rating_mva, max_mva_per_pu=currents),
+    )
+
+
+def list_outage_indices(network: TransmissionNetwork) -> IntegerArray:
+    """Return the outage index of each branch in service, then of each generator in service."""
+    return np.flatnonzero(np.append(network.branches.in_service, network.generators.in_service))
+
+
+def get_outage(network: TransmissionNetwork, index: int) -> Outage:
+    branch_count = len(network.branches.in_service)
+    return Outage(index >= branch_count, index - branch_count if index >= branch_count else index)
+
+
+def get_outage_index(network: TransmissionNetwork, outage: Outage) -> int:
+    return outage.row + outage.is_generator * len(network.branches.in_service)
+
+
 def list_outages(network: TransmissionNetwork) -> list[Outage]:
-    """Return the outage of each branch in service, then of each generator in service."""
-    tables = ((False, network.branches.in_service), (True, network.generators.in_service))
-    return [Outage(is_generator, row) for is_generator, rows in tables for row in np.flatnonzero(rows).tolist()]
+    return [get_outage(network, index) for index in list_outage_indices(network).tolist()]

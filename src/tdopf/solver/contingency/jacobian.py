@@ -73,14 +73,3 @@ def update_jacobian(
             _store_derivatives(diagonal[bus].T, by_angle, by_voltage)
             is_changed[bus] = True
     return is_changed
-
-
-@compile_kernel
-def compute_branch_flows(model: Formulation, x: FloatArray, mutual: ComplexArray) -> FloatArray:
-    """Return [branch, (from, to)]: the apparent power, per unit."""
-    squares = np.zeros((len(mutual) // 2, 2))
-    for terminal, bus in enumerate(model.terminal_bus):
-        near, far = x[2 * bus + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
-        power = compute_terminal_power(model.self_admittance[terminal], mutual[terminal], near, far)[0]
-        squares[terminal >> 1, terminal & 1] = power.real**2 + power.imag**2
-    return np.sqrt(squares)

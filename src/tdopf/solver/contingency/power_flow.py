@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
-from tdopf.solver.contingency.jacobian import ANCHOR_STIFFNESS, compute_branch_flows, update_jacobian
+from tdopf.solver.contingency.jacobian import ANCHOR_STIFFNESS, update_jacobian
 from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission.block_ldl import BlockLDL
@@ -37,8 +37,7 @@ class PowerFlowCase:
 
 @dataclass(frozen=True, slots=True)
 class PowerFlowSolution:
-    voltage_pu: FloatArray
-    branch_flow_pu: FloatArray  # [branch, (from, to)]
+    voltage_pu: ComplexArray
     slack_pu: float  # The generation beyond the scheduled one.
 
 
@@ -74,7 +73,7 @@ class PowerFlowSolver:
             if error < options.mismatch_tolerance_pu and not has_switched:
                 if has_newton_steps and self._has_collapsed(case, controls, x):
                     return None
-                return PowerFlowSolution(x[1::2], compute_branch_flows(case.model, x, mutual), slack)
+                return PowerFlowSolution(x[1::2] * np.exp(1j * x[0::2]), slack)
             is_slow = error > options.chord_contraction * previous_error
             has_newton_steps |= is_slow
             if linearization is None or is_slow or has_switched:

@@ -1,0 +1,163 @@
+"""A request for N-1 screening and its findings, as arrays. docs/contingencies.md defines the power flows.
+
+An *outage index* is a branch's row, or the count of branches plus a generator's row. A *terminal* is ``2 * branch`` at
+the from bus, and ``2 * branch + 1`` at the to bus. The limits are those of the operating point's network; see
+``apply_outage_limits``.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, fields, replace
+from typing import Self
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+
+
+def _create_empty_pairs() -> IntegerArray:
+    return np.zeros((0, 2), np.int64)
+
+
+@dataclass(frozen=True, slots=True)
+class ScreeningQuery:
+    outages: IntegerArray  # Distinct outage indices, of elements in service.
+    # Every pair with a larger excess is listed. An excess is negative inside the limit.
+    listed_overload: float = 0.01  # Relative to the rating.
+    listed_voltage_excess_pu: float = 0.01
+    # So are each branch's and each voltage limit's ``candidate_count`` worst pairs with an excess above these.
+    candidate_overload: float = np.inf
+    candidate_voltage_excess_pu: float = np.inf
+    candidate_count: int = 0
+    # [pair, (outage index, terminal or bus index)]: distinct pairs whose values are returned whatever their excess.
+    watched_terminals: IntegerArray = field(default_factory=_create_empty_pairs)
+    watched_buses: IntegerArray = field(default_factory=_create_empty_pairs)
+
+    def select_outages(self, outages: IntegerArray) -> Self:
+        """Return the query of one shard."""
+        watched = self.watched_terminals, self.watched_buses
+        terminals, buses = (pairs[np.isin(pairs[:, 0], outages)] for pairs in watched)
+        return replace(self, outages=outages, watched_terminals=terminals, watched_buses=buses)
+
+
+@dataclass(frozen=True, slots=True)
+class _Table:
+    outage: IntegerArray
+
+    def select_rows(self, rows: IntegerArray | BoolArray | slice) -> Self:
+        return type(self)(*(getattr(self, column.name)[rows] for column in fields(self)))
+
+    @classmethod
+    def concatenate_rows(cls, tables: Sequence[Self]) -> Self:
+        return cls(*(np.concatenate([getattr(table, column.name) for table in tables]) for column in fields(cls)))
+
+
+@dataclass(frozen=True, slots=True)
+class OutageTable(_Table):
+    """One row per outage, in ascending order. One that has not converged has no rows in any other table."""
+
+    is_converged: BoolArray
+    lost_bus_count: IntegerArray
+    lost_load_mw: FloatArray
+    lost_generation_mw: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class FlowTable(_Table):
+    """Sorted by outage, then terminal. A branch that is open or de-energised has no row."""
+
+    terminal: IntegerArray
+    power_mva: ComplexArray  # Into the branch.
+    limit_mva: FloatArray  # At the voltage after the outage.
+
+    @property
+    def excess(self) -> FloatArray:
+        return np.abs(self.power_mva) / self.limit_mva - 1
+
+    @property
+    def element(self) -> IntegerArray:
+        return self.terminal >> 1
+
+
+@dataclass(frozen=True, slots=True)
+class VoltageTable(_Table):
+    """Sorted by outage, then bus. A bus that is de-energised has no row."""
+
+    bus: IntegerArray
+    voltage_pu: FloatArray
+    limit_pu: FloatArray  # The limit with the larger excess.
+    is_upper: BoolArray
+
+    @property
+    def excess(self) -> FloatArray:
+        return np.where(self.is_upper, 1, -1) * (self.voltage_pu - self.limit_pu)
+
+    @property
+    def element(self) -> IntegerArray:
+        return 2 * self.bus + self.is_upper
+
+
+@dataclass(frozen=True, slots=True)
+class ShortageTable(_Table):
+    """One row per outage and island whose running sources cannot balance it, sorted by outage. Values are totals."""
+
+    required_mw: FloatArray
+    limit_mw: FloatArray  # Of Pmax if required_mw is above it, and otherwise of Pmin.
+    base_mw: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class ScreeningFindings:
+    outages: OutageTable
+    flows: FlowTable  # Of each branch, only the end with the higher loading.
+    voltages: VoltageTable
+    shortages: ShortageTable
+    watched_flows: FlowTable
+    watched_voltages: VoltageTable
+
+
+@dataclass(frozen=True, slots=True)
+class OutageStates:
+    """Solved power flows. The arrays are valid only during the call that receives them."""
+
+    outage: IntegerArray
+    # [outage, bus]: the phasor, which is 0 where de-energised. An island that the outage does not affect keeps its own.
+    voltage_pu: ComplexArray
+
+
+StateConsumer = Callable[[OutageStates], None]
+
+
+def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) -> ScreeningFindings:
+    """Return the findings of ``query`` from those of its shards. They do not depend on the shards or on their order."""
+    outages = OutageTable.concatenate_rows([part.outages for part in parts])
+    shortages = ShortageTable.concatenate_rows([part.shortages for part in parts])
+    flows = FlowTable.concatenate_rows([part.flows for part in parts])
+    flows = flows.select_rows(_find_listed_rows(flows, query.listed_overload, query.candidate_count))
+    voltages = VoltageTable.concatenate_rows([part.voltages for part in parts])
+    voltages = voltages.select_rows(_find_listed_rows(voltages, query.listed_voltage_excess_pu, query.candidate_count))
+    return ScreeningFindings(
+        outages.select_rows(np.argsort(outages.outage)),
+        _sort_flows(flows),
+        _sort_voltages(voltages),
+        shortages.select_rows(np.lexsort((shortages.base_mw, shortages.required_mw, shortages.outage))),
+        _sort_flows(FlowTable.concatenate_rows([part.watched_flows for part in parts])),
+        _sort_voltages(VoltageTable.concatenate_rows([part.watched_voltages for part in parts])),
+    )
+
+
+def _sort_flows(flows: FlowTable) -> FlowTable:
+    return flows.select_rows(np.lexsort((flows.terminal, flows.outage)))
+
+
+def _sort_voltages(voltages: VoltageTable) -> VoltageTable:
+    return voltages.select_rows(np.lexsort((voltages.bus, voltages.outage)))
+
+
+def _find_listed_rows(table: FlowTable | VoltageTable, listed_excess: float, candidate_count: int) -> BoolArray:
+    excess, element = table.excess, table.element
+    is_listed = excess > listed_excess
+    if not is_listed.all():
+        order = np.lexsort((table.outage, -excess, element))
+        rank = np.arange(len(order)) - np.searchsorted(element[order], element[order])
+        is_listed[order[rank < candidate_count]] = True
+    return is_listed
