@@ -300,9 +300,10 @@ def add_independent_causes(
                     MasterProblem(network, options).permit_shortage(iterate.problem.shortage),
                     iterate.attachment,
                     iterate.pool,
+                    iterate.path,
                 ),
             )
-            iterate.iteration_count, iterate.assumes_collapse = previous.iteration_count, previous.assumes_collapse
+            iterate.assumes_collapse = previous.assumes_collapse
             iterate.diagnosis_voltages = previous.diagnosis_voltages
             certificate = _find_certificate(
                 iterate, observe, verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits

@@ -2,7 +2,10 @@
 
 from dataclasses import replace
 
+from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
+from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.options import SolverOptions
 
 
@@ -14,3 +17,24 @@ def count_remaining_iterations(iterate: CoupledIterate) -> int:
 def apply_search_budget(iterate: CoupledIterate, options: SolverOptions) -> SolverOptions:
     """Return the options of a run that starts at ``iterate`` and fails when the budget is spent."""
     return replace(options, iteration_limit=min(options.iteration_limit, count_remaining_iterations(iterate)))
+
+
+def has_search_budget(iterate: CoupledIterate, iteration_count: int = 1) -> bool:
+    """Return whether ``iteration_count`` iterations remain. If not, the result is marked as cut short."""
+    has_budget = count_remaining_iterations(iterate) >= iteration_count
+    iterate.path.is_cut_short |= not has_budget
+    return has_budget
+
+
+def follow_within_budget(
+    iterate: CoupledIterate,
+    options: SolverOptions,
+    observe: Observer | None,
+    monitor: InfeasibilityMonitor | None = None,
+) -> None:
+    """Like ``follow_central_path``, but the run fails when the budget is spent, which marks the result."""
+    try:
+        follow_central_path(iterate, apply_search_budget(iterate, options), observe, monitor)
+    except ConvergenceError:
+        iterate.path.is_cut_short |= not count_remaining_iterations(iterate)
+        raise
