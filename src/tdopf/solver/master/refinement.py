@@ -31,9 +31,9 @@ def refine_solution(
         "loads_confined": partial(_move_loads_off_jumps, has_devices=has_devices),
     }
     for name, search in searches.items():
-        master, iteration_count, round_count = iterate.master, iterate.iteration_count, iterate.round_count
+        master, iteration_count, round_count = iterate.master, iterate.iteration_count, iterate.path.round_count
         search(iterate, options, observe)
-        if iterate.round_count > round_count:
+        if iterate.path.round_count > round_count:
             record(name, iterate.master is not master, iterate.iteration_count - iteration_count)
 
 
