@@ -6,6 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import Circuit
 from tdopf.model.control_costs import ControlCosts
 from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.model.security import SecurityPolicy
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 
@@ -67,6 +68,7 @@ class GridSettings:
     secondary_cost_scale: float = 0.0  # A model of format version 1 has none. The default of grid.toml is 1.
     emergency_limits: EmergencyLimits | None = None  # If set, a case is degraded instead of infeasible.
     shortage: ShortagePolicy | None = None  # If set, load is shed instead.
+    security: SecurityPolicy | None = None  # If set, the dispatch is constrained by its outages.
 
 
 @dataclass(frozen=True, slots=True)

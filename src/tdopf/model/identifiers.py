@@ -3,12 +3,14 @@
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
 from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.model.grid import GridHeader
 from tdopf.model.transmission import TransmissionNetwork
 
 IDENTIFIER_FORMS = (
@@ -64,6 +66,25 @@ def list_branch_aliases(
     ends = zip(numbers[branches.from_index].tolist(), numbers[branches.to_index].tolist(), strict=True)
     pairs = [(min(pair), max(pair)) for pair in ends]
     return _format_aliases("branch", dict(_list_positional_names("branch", pairs, switching)), names, labels)
+
+
+def create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
+    """Return a function from an element's name to the one in the index. It lists a class's aliases on first use."""
+
+    @cache
+    def list_aliases(class_name: str) -> dict[str, str]:
+        switching = SwitchingState(
+            header.joined_bus_numbers, header.open_bay_elements, header.movable_position_elements
+        )
+        if class_name == "gen":
+            return list_generator_aliases(
+                header.transmission, header.generator_names, header.generator_labels, switching
+            )
+        if class_name == "branch":
+            return list_branch_aliases(header.transmission, header.branch_names, header.branch_labels, switching)
+        return {"feeder": "limits"}
+
+    return lambda name: list_aliases(name.partition(".")[0]).get(name, name)
 
 
 def _list_positional_names(

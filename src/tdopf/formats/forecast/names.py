@@ -15,15 +15,7 @@ from tdopf.formats.text import fold_engine_case
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import IndexArray, IntegerArray, encode_names
 from tdopf.model.element_index import GridIndex
-from tdopf.model.grid import GridHeader
-from tdopf.model.identifiers import (
-    IDENTIFIER_FORMS,
-    SwitchingState,
-    describe_ambiguous_name,
-    list_branch_aliases,
-    list_generator_aliases,
-    normalize_name,
-)
+from tdopf.model.identifiers import IDENTIFIER_FORMS, create_alias_resolver, describe_ambiguous_name, normalize_name
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_names, hash_strings
 
 _BATCH_ROW_COUNT = 1 << 18
@@ -83,25 +75,6 @@ def _normalize_names(cells: pa.Array, fold_name: Callable[[str], str] = normaliz
     return folded.take(encoded.indices)
 
 
-def _create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
-    """Return a function from an element's name to the one in the index. It lists a class's aliases on first use."""
-
-    @cache
-    def list_aliases(class_name: str) -> dict[str, str]:
-        switching = SwitchingState(
-            header.joined_bus_numbers, header.open_bay_elements, header.movable_position_elements
-        )
-        if class_name == "gen":
-            return list_generator_aliases(
-                header.transmission, header.generator_names, header.generator_labels, switching
-            )
-        if class_name == "branch":
-            return list_branch_aliases(header.transmission, header.branch_names, header.branch_labels, switching)
-        return {"feeder": "limits"}
-
-    return lambda name: list_aliases(name.partition(".")[0]).get(name, name)
-
-
 def _find_targets(index: GridIndex, feeders: pa.Array, elements: pa.Array) -> tuple[np.ndarray, ...]:
     owner, element_hashes = _hash_cells(feeders, index.owners.find_entries), _hash_cells(elements)
     return owner, index.targets.find_entries(element_hashes, owner), element_hashes
@@ -111,7 +84,7 @@ def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
     """Look up every row of ``table``, in parallel batches."""
     names = table.select(["feeder", "element"])
     wildcard_owner = len(index.header.feeder_names) + 1
-    resolve_alias = _create_alias_resolver(index.header)
+    resolve_alias = create_alias_resolver(index.header)
     feeder_hashes = index.targets.hashes[: index.transmission_start]
 
     @cache

@@ -8,6 +8,8 @@ from typing import Annotated
 import msgspec
 
 from tdopf.formats.tables.problems import ProblemList
+from tdopf.model import security
+from tdopf.model.branch_ratings import RATING_NAMES
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU
 from tdopf.model.emergency_limits import DEFAULT_OVERLOAD_PRICE_PER_MVAH, DEFAULT_VOLTAGE_PRICE_PER_PU_H
 from tdopf.model.errors import InputError
@@ -43,6 +45,23 @@ class ShortageConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=T
     branch_overload_price_per_mvah: _ShortagePrice | None = None
 
 
+class SecurityConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    outages: tuple[str, ...] = ("branch.*", "gen.*")
+    excluded_outages: tuple[str, ...] = ()
+    rating: str = "C"
+    rating_scale: Annotated[float, msgspec.Meta(gt=0, le=100)] = 1.0
+    overload_price_per_mvah: _ShortagePrice = security.DEFAULT_OVERLOAD_PRICE_PER_MVAH
+    voltage_margin_pu: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = security.DEFAULT_VOLTAGE_MARGIN_PU
+    voltage_price_per_pu_h: Annotated[float, msgspec.Meta(ge=1, le=1e8)] = security.DEFAULT_VOLTAGE_PRICE_PER_PU_H
+    reactive_reserve_fraction: Annotated[float, msgspec.Meta(ge=0, lt=0.5)] = security.DEFAULT_REACTIVE_RESERVE_FRACTION
+    reactive_reserve_price_per_mvarh: _ShortagePrice = security.DEFAULT_REACTIVE_RESERVE_PRICE_PER_MVARH
+
+    def __post_init__(self) -> None:
+        if (rating := self.rating.strip().upper()) not in RATING_NAMES:
+            raise ValueError(f"rating is {self.rating!r}; expected 'A', 'B' or 'C'")
+        msgspec.structs.force_setattr(self, "rating", rating)
+
+
 class GridConfiguration(msgspec.Struct, frozen=True):
     name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
     transmission: str
@@ -67,12 +86,14 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     secondary_cost_scale: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 1.0
     emergency_limits: EmergencyLimitsConfiguration | None = None
     shortage: ShortageConfiguration | None = None
+    security: SecurityConfiguration | None = None
 
 
 _TABLE_TYPES: dict[str, type[msgspec.Struct]] = {
     "powermodels_itd": ItdConfiguration,
     "emergency_limits": EmergencyLimitsConfiguration,
     "shortage": ShortageConfiguration,
+    "security": SecurityConfiguration,
 }
 
 

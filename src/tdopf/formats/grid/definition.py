@@ -18,6 +18,7 @@ from tdopf.formats.grid import tables as grid_tables
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
+from tdopf.formats.grid.security import convert_security, list_security_warnings
 from tdopf.formats.grid.shortage_warnings import list_shortage_warnings
 from tdopf.formats.grid.tables import Record
 from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes, list_joined_numbers
@@ -150,8 +151,6 @@ class _DefinitionReader:
         settings = self._read_settings(network)
         raise_problems(self._problems)
         assert network is not None
-        if settings.shortage is not None:
-            self._warnings += list_shortage_warnings(settings.shortage, network, self._configuration_path)
 
         header = GridHeader(
             name=configuration.name,
@@ -167,6 +166,9 @@ class _DefinitionReader:
             open_bay_elements=self._open_bay_elements,
             movable_position_elements=self._movable_position_elements,
         )
+        header = self._add_security(header)
+        if (shortage := header.settings.shortage) is not None:
+            self._warnings += list_shortage_warnings(shortage, network, self._configuration_path)
         feeder_settings = replace(settings, generator_ramp_mw=None, shortage=None)
         feeders = tuple(
             FeederDefinition(
@@ -176,6 +178,14 @@ class _DefinitionReader:
         )
         source_paths = frozenset(self._source_paths)
         return GridDefinition(header, feeders, self._configuration_path, source_paths, tuple(self._warnings))
+
+    def _add_security(self, header: GridHeader) -> GridHeader:
+        if self._configuration.security is None:
+            return header
+        policy = convert_security(self._configuration.security, header, self._configuration_path)
+        self._warnings += list_security_warnings(policy, header.transmission, self._configuration_path)
+        shortage = header.settings.shortage and replace(header.settings.shortage, overload_rating=policy.rating)
+        return replace(header, settings=replace(header.settings, security=policy, shortage=shortage))
 
     @contextmanager
     def _collect_problems(self, prefix: str = "") -> Iterator[None]:

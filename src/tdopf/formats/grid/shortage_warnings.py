@@ -19,9 +19,10 @@ def list_shortage_warnings(policy: ShortagePolicy, network: TransmissionNetwork,
     limits_mva = compute_end_limits(network.branches)
     has_margin = compute_end_limits(select_overload_ratings(network.branches, policy)) > limits_mva
     if policy.branch_overload_price_per_mvah is not None and not has_margin.any():
+        ratings = "B or C" if policy.overload_rating == "C" else f"{policy.overload_rating} (security.rating)"
         warnings.append(
-            f"{source}: shortage.branch_overload_price_per_mvah is set, but no branch has a rating B or C above its "
-            "rating A, so only a branch that a forecast derates can be overloaded"
+            f"{source}: shortage.branch_overload_price_per_mvah is set, but no branch has a rating {ratings} above "
+            "its rating A, so only a branch that a forecast derates can be overloaded"
         )
     return warnings
 
