@@ -12,12 +12,15 @@ from tdopf.solver.transmission.problem import MasterProblem, Softness
 from tdopf.solver.transmission.refinement import refine_direction
 from tdopf.solver.transmission.start import build_cold_start
 from testbed.shortages import add_emergency_ratings
+from tests.support.bordered_rows import add_random_rows
 from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
 
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
 VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
 VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons", "voltage_dependent_limits"]
 VARIANTS += ["current_limits", "shortage of base", "shortage of current_limits", "shortage of dc_lines"]
+BORDERED_VARIANTS = ["base", "all_generator_features", "dc_lines", "units_with_polygons", "voltage_dependent_limits"]
+VARIANTS += [f"bordered {variant}" for variant in [*BORDERED_VARIANTS, "fixed_generators", "shortage of base"]]
 
 
 def take_step(iterate, direction, primal_length, dual_length):
@@ -32,6 +35,8 @@ def take_step(iterate, direction, primal_length, dual_length):
 
 
 def create_problem(variant):
+    if variant.startswith("bordered "):
+        return add_random_rows(create_problem(variant.removeprefix("bordered ")))
     network = NETWORK_VARIANTS[variant.removeprefix("shortage of ")](create_network())
     if variant in NETWORK_VARIANTS:
         return MasterProblem(network)
@@ -90,9 +95,9 @@ def test_direction_cancels_every_residual_to_first_order(variant, softness):
     np.testing.assert_allclose(derivative, -evaluate_residuals(0), rtol=1e-6, atol=1e-6)
 
 
-@pytest.fixture
-def point():
-    problem = MasterProblem(create_network())
+@pytest.fixture(params=["base", "bordered base"])
+def point(request):
+    problem = create_problem(request.param)
     return problem.evaluate_point(build_cold_start(problem))
 
 

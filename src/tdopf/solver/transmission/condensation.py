@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_kernel
 from tdopf.solver.linalg.primitives import get_complex, set_complex
 from tdopf.solver.linalg.tasks import compile_tasks, select_range
@@ -28,11 +28,43 @@ class GeneratorFactors(NamedTuple):
     mean_slope: FloatArray
     q_response: FloatArray
     compliance: FloatArray
+    is_proxied: BoolArray  # Its injection and its response to the prices are those of its proxy; see ``border.py``.
+
+
+class Responses(NamedTuple):
+    """How eliminated P and Q variables move at constant prices, as the entries of sparse matrices.
+
+    ``dx[moved] -= compliance * gradient[forced]``, and ``dx[following] += gain * dx[voltage]``.
+    """
+
+    moved: IntegerArray = np.empty(0, np.int64)
+    forced: IntegerArray = np.empty(0, np.int64)
+    compliance: FloatArray = np.empty(0)
+    following: IntegerArray = np.empty(0, np.int64)
+    voltage: IntegerArray = np.empty(0, np.int64)
+    gain: FloatArray = np.empty(0)
+
+
+def expand_modes(compliance: FloatArray, variable: IntegerArray, step: FloatArray) -> Responses:
+    """Each mode moves ``variable[mode, :]`` by ``step[mode, :]`` times ``-compliance * step . gradient[variable]``."""
+    products = compliance[:, None, None] * step[:, :, None] * step[:, None]
+    moved, forced = np.broadcast_arrays(variable[:, :, None], variable[:, None])
+    return Responses(moved.ravel(), forced.ravel(), products.ravel())
+
+
+def list_generator_responses(model: Formulation, factors: GeneratorFactors) -> list[Responses]:
+    """Return the responses that ``expand_solution`` gives the proxied generators."""
+    rows = np.flatnonzero(factors.is_proxied)
+    variable, ones = 2 * len(model.load) + 3 * rows[:, None] + np.arange(2), np.ones((len(rows), 1))
+    return [
+        expand_modes(factors.compliance[rows, 0], variable, np.column_stack([ones, factors.q_response[rows]])),
+        expand_modes(factors.compliance[rows, 1], variable[:, 1:], ones),
+    ]
 
 
 @compile_kernel
 def factor_generators(
-    model: Formulation, curvature: FloatArray, segments: Segments, weight: FloatArray
+    model: Formulation, curvature: FloatArray, segments: Segments, weight: FloatArray, is_proxied: BoolArray
 ) -> GeneratorFactors:
     """``curvature`` is the Hessian's diagonal per variable without the segments, and ``weight`` is per segment."""
     count, bus_variable_count = len(model.generator_bus), 2 * len(model.load)
@@ -70,7 +102,7 @@ def factor_generators(
                 p_pivot += weight[row] * deviation**2
             compliance[generator, 0] = 1 / p_pivot
         mean_slope[generator, 0], mean_slope[generator, 1], q_response[generator] = p_mean, q_mean, response
-    return GeneratorFactors(mean_slope, q_response, compliance)
+    return GeneratorFactors(mean_slope, q_response, compliance, is_proxied)
 
 
 @compile_in_place
@@ -82,6 +114,8 @@ def subtract_generator_compliance(
     A DC line responds to two prices, so it also fills its own block of ``off_diagonal``.
     """
     for generator, bus in enumerate(model.generator_bus):
+        if factors.is_proxied[generator]:
+            continue
         compliance, q_gain = factors.compliance[generator, 0], factors.q_response[generator] + model.q_per_p[generator]
         diagonal[bus, 2, 2] -= compliance
         diagonal[bus, 2, 3] -= compliance * q_gain
@@ -89,6 +123,7 @@ def subtract_generator_compliance(
         diagonal[bus, 3, 3] -= compliance * q_gain**2 + factors.compliance[generator, 1]
     for line, bus in enumerate(model.dc_to_bus):
         edge, compliance = len(model.terminal_bus) // 2 + line, factors.compliance[model.dc_generator[line], 0]
+        compliance *= not factors.is_proxied[model.dc_generator[line]]
         diagonal[bus, 2, 2] -= compliance * model.dc_gain[line] ** 2
         off_diagonal[edge] = 0.0
         off_diagonal[edge, 2, 2] = -compliance * model.dc_gain[line]
@@ -108,6 +143,8 @@ def add_generator_terms(
 ) -> None:
     """Complete the ``result`` of ``fill_right_hand_side``."""
     for generator, bus in enumerate(model.generator_bus):
+        if factors.is_proxied[generator]:
+            continue
         p_gradient, q_gradient = _reduce_gradient(factors, gradient, 2 * len(result), generator)
         p_step = -factors.compliance[generator, 0] * p_gradient
         q_gain = factors.q_response[generator] + model.q_per_p[generator]
@@ -115,6 +152,8 @@ def add_generator_terms(
         result[bus, 3] += q_gain * p_step - factors.compliance[generator, 1] * q_gradient
     for line, bus in enumerate(model.dc_to_bus):
         generator = model.dc_generator[line]
+        if factors.is_proxied[generator]:
+            continue
         p_gradient = _reduce_gradient(factors, gradient, 2 * len(result), generator)[0]
         result[bus, 2] -= model.dc_gain[line] * factors.compliance[generator, 0] * p_gradient
 
@@ -141,8 +180,11 @@ def expand_solution(
         line = np.searchsorted(model.dc_generator, generator)
         if line < len(model.dc_generator) and model.dc_generator[line] == generator:
             price_step += model.dc_gain[line] * solution[model.dc_to_bus[line], 2]
+        q_price_step = solution[bus, 3]
+        if factors.is_proxied[generator]:
+            price_step = q_price_step = 0.0
         dx[start] = factors.compliance[generator, 0] * (price_step - p_gradient)
-        dx[start + 1] = factors.compliance[generator, 1] * (solution[bus, 3] - q_gradient) + response * dx[start]
+        dx[start + 1] = factors.compliance[generator, 1] * (q_price_step - q_gradient) + response * dx[start]
         cost_step = factors.mean_slope[generator, 0] * dx[start] + factors.mean_slope[generator, 1] * dx[start + 1]
         dx[start + 2] = cost_step - factors.compliance[generator, 2] * gradient[start + 2]
 

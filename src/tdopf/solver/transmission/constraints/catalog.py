@@ -97,6 +97,12 @@ def add_shortage_families(
         families += build_flow_limits(emergency, branches.in_service & ~is_priced, network.base_mva)
         families += build_flow_limits(emergency, is_priced, network.base_mva, is_emergency=True)
         families += build_overloads(network, emergency, is_priced, price, start)
-    upper = np.concatenate([each.upper for each in families if isinstance(each, PricedVariables)])
+    return append_priced_variables(model, families), Constraints(families)
+
+
+def append_priced_variables(model: Formulation, families: Iterable[ConstraintFamily]) -> Formulation:
+    """Return ``model`` with those variables of ``families`` that it lacks. They must be in the order of x."""
+    new = [each.upper for each in families if isinstance(each, PricedVariables) and each.start >= len(model.lower)]
+    upper = np.concatenate([np.empty(0), *new])
     lower, is_free = np.append(model.lower, np.zeros_like(upper)), np.append(model.is_free, upper > 0)
-    return model._replace(lower=lower, upper=np.append(model.upper, upper), is_free=is_free), Constraints(families)
+    return model._replace(lower=lower, upper=np.append(model.upper, upper), is_free=is_free)

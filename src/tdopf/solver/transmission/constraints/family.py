@@ -13,7 +13,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.linalg.tasks import TaskRunner
-from tdopf.solver.transmission.condensation import GeneratorFactors
+from tdopf.solver.transmission.condensation import GeneratorFactors, Responses
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 KEY_BITS = 46  # A family's keys are below ``2 ** KEY_BITS``, unless the next key blocks are also its own.
@@ -79,6 +79,10 @@ class Elimination(ABC):
     def expand_solution(self, gradient: FloatArray, solution: FloatArray, dx: FloatArray) -> None:
         """Complete ``dx``, given the ``solution`` of the condensed system."""
 
+    def list_responses(self) -> list[Responses]:
+        """Return what ``expand_solution`` adds to the P and Q of proxied generators, which must not see the prices."""
+        return []
+
 
 class ConstraintFamily(ABC):
     """The default methods are those of linear rows that are never omitted."""
@@ -116,6 +120,10 @@ class ConstraintFamily(ABC):
     def list_edges(self, model: Formulation) -> UnsignedArray:
         """Return the pairs of buses that the family's ``Elimination`` couples."""
         return np.empty((0, 2), np.uint32)
+
+    def list_coupled_generators(self) -> IntegerArray:
+        """Return all pairs of generators that the family's ``Elimination`` couples, directly or not."""
+        return np.empty((0, 2), np.int64)
 
     def measure_curvature(
         self, state: NetworkState, dx: FloatArray, rotation: ComplexArray, result: FloatArray

@@ -17,7 +17,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.converter_limits import compute_reactive_ranges, compute_scheduled_power, list_voltage_dependent_limits
 from tdopf.model.transmission import TransmissionNetwork
-from tdopf.solver.transmission.condensation import GeneratorFactors
+from tdopf.solver.transmission.condensation import GeneratorFactors, Responses
 from tdopf.solver.transmission.constraints.family import (
     ConstraintFamily,
     Elimination,
@@ -133,15 +133,19 @@ class _VoltageResponses(Elimination):
         self._response = -compliance * np.bincount(owner, weight * by_voltage * by_q)
         self._curvature = np.bincount(owner, weight * (by_voltage + self._response[owner] * by_q) ** 2)
         self._curvature += np.divide(self._response**2, own, out=np.zeros_like(own), where=own != 0)
+        self._injection = self._response * ~factors.is_proxied[generators]
         self._bus, self._variable = model.generator_bus[generators], 2 * len(model.load) + 3 * generators + 1
 
     def add_matrix_terms(self, diagonal: FloatArray, edge_blocks: FloatArray) -> None:
         np.add.at(diagonal[:, 1, 1], self._bus, self._curvature)
-        np.subtract.at(diagonal[:, 1, 3], self._bus, self._response)
-        np.subtract.at(diagonal[:, 3, 1], self._bus, self._response)
+        np.subtract.at(diagonal[:, 1, 3], self._bus, self._injection)
+        np.subtract.at(diagonal[:, 3, 1], self._bus, self._injection)
 
     def add_terms(self, gradient: FloatArray, right_hand_side: FloatArray) -> None:
         np.subtract.at(right_hand_side[:, 1], self._bus, self._response * gradient[self._variable])
 
     def expand_solution(self, gradient: FloatArray, solution: FloatArray, dx: FloatArray) -> None:
         dx[self._variable] += self._response * solution[self._bus, 1]
+
+    def list_responses(self) -> list[Responses]:
+        return [Responses(following=self._variable, voltage=2 * self._bus.astype(np.int64) + 1, gain=self._response)]

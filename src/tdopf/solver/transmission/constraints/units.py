@@ -16,7 +16,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.transmission import TransmissionNetwork
-from tdopf.solver.transmission.condensation import GeneratorFactors
+from tdopf.solver.transmission.condensation import GeneratorFactors, Responses, expand_modes
 from tdopf.solver.transmission.constraints.family import (
     ConstraintFamily,
     Elimination,
@@ -69,6 +69,9 @@ class UnitRanges(ConstraintFamily):
         ends = model.generator_bus[self.pairs[:, 1:]]
         return ends[ends[:, 0] != ends[:, 1]]
 
+    def list_coupled_generators(self) -> IntegerArray:
+        return self.pairs[:, 1:]
+
     def add_multipliers(
         self, network: TransmissionNetwork, state: NetworkState, z: FloatArray, multipliers: Multipliers
     ) -> None:
@@ -110,6 +113,7 @@ class _Transfers(Elimination):
         response, slope, ones = factors.q_response[machines], factors.mean_slope[machines], np.ones(machines.shape)
         self._step = _TRANSFER_SIGN * np.stack([ones, response, slope[..., 0] + slope[..., 1] * response], axis=2)
         self._injection = _TRANSFER_SIGN * np.stack([ones, response + model.q_per_p[machines]], axis=2)
+        self._injection[factors.is_proxied[machines[:, 0]]] = 0.0
         self._variable = 2 * len(model.load) + 3 * machines[..., None] + np.arange(3)
         self._bus = model.generator_bus[machines]
         self._is_edge = self._bus[:, 0] != self._bus[:, 1]
@@ -130,6 +134,10 @@ class _Transfers(Elimination):
         price_step = (solution[self._bus, 2:] * self._injection).sum(axis=(1, 2))
         transfer = self._compliance * (price_step - self._reduce_gradient(gradient))
         np.add.at(dx, self._variable, transfer[:, None, None] * self._step)
+
+    def list_responses(self) -> list[Responses]:
+        variable, step = self._variable[..., :2].reshape(-1, 4), self._step[..., :2].reshape(-1, 4)
+        return [expand_modes(self._compliance, variable, step)]
 
     def _reduce_gradient(self, gradient: FloatArray) -> FloatArray:
         return (gradient[self._variable] * self._step).sum(axis=(1, 2))
