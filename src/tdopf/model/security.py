@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.branch_ratings import RatingName, select_rating
 from tdopf.model.transmission import TransmissionNetwork
 
@@ -35,6 +35,16 @@ class SecurityPolicy:
     # The part of each generator's reactive range that is kept free in the intact network, and the price of using it.
     reactive_reserve_fraction: float = DEFAULT_REACTIVE_RESERVE_FRACTION
     reactive_reserve_price_per_mvarh: float = DEFAULT_REACTIVE_RESERVE_PRICE_PER_MVARH
+
+
+@dataclass(frozen=True, slots=True)
+class SecurityRows:
+    """The master's rows of post-outage limits, and their multipliers in $/h. ``model/screening.py`` has the indices."""
+
+    terminal_pairs: IntegerArray  # [row, (outage index, terminal)]
+    terminal_price: FloatArray  # Per MVA.
+    bus_pairs: IntegerArray  # [row, (outage index, bus index)]
+    bus_price: FloatArray  # Per pu; positive for the upper limit, and negative for the lower one.
 
 
 def select_outages(network: TransmissionNetwork, policy: SecurityPolicy | None) -> tuple[BoolArray, BoolArray]:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.model.prices import FeederPrices, TransmissionPrices
+from tdopf.model.security import SecurityRows
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,6 +35,7 @@ class TransmissionSolution:
     # Per bus, the MW + j Mvar of its own load that are shed: a fraction of ``compute_sheddable_load``, and exactly 0
     # where the slack is inactive. None if no bus sheds load.
     shed_mva: ComplexArray | None = None
+    security_rows: SecurityRows | None = None
 
 
 @dataclass(frozen=True, slots=True)
