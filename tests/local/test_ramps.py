@@ -13,7 +13,7 @@ from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import InfeasibleError
-from tdopf.solver.master import two_stage
+from tdopf.solver.master import run
 from testbed.grids import write_grid_directory
 from testbed.service import INFEASIBLE_FORECAST, encode_forecast, format_interval, run_tdopf
 
@@ -53,7 +53,7 @@ def test_ramp_scales_with_the_time_since_the_last_result(ramped_grid, solver, in
 @pytest.mark.parametrize(("interval_count", "expected_stage"), [(1, "warm"), (100, "second_start")])
 def test_second_start_needs_ramps_that_reach_a_distant_dispatch(solver, monkeypatch, interval_count, expected_stage):
     solve_table(solver, encode_forecast(), 0)
-    monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: True)
+    monkeypatch.setattr(run, "has_new_negative_prices", lambda *_: True)
     summary = json.loads(solve_table(solver, encode_forecast(), interval_count)[SUMMARY_FILE])
     assert summary["solve_path"][-1].startswith(expected_stage)
 

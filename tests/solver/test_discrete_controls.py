@@ -17,7 +17,7 @@ from tdopf.solver.feeder.devices import DeviceRange
 from tdopf.solver.feeder.trial_problem import minimize_trial_cost
 from tdopf.solver.feeder.trials import TrialSolver
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
-from tdopf.solver.master import two_stage
+from tdopf.solver.master import run
 from tdopf.solver.protocol import Action, Reply
 from tdopf.solver.warmup import load_kernels
 from testbed.discrete_controls import enable_discrete_controls
@@ -288,7 +288,7 @@ def test_holding_starts_from_the_last_solution_and_unprofitable_steps_get_no_tri
 def fail_runs(monkeypatch, failure_count, feeder_index):
     """Fail the first runs at their optimum, with a large residual in that feeder. Return the growing list of runs."""
     load_kernels()  # This solves a grid too.
-    runs, follow_central_path = [], two_stage.follow_central_path
+    runs, follow_central_path = [], run.follow_central_path
 
     def run_then_fail(iterate, strategy, *arguments):
         runs.append(strategy)
@@ -298,7 +298,7 @@ def fail_runs(monkeypatch, failure_count, feeder_index):
                 iterate.replies[feeder_index, Reply.PRIMAL_RESIDUAL] = 1e-2
             raise ConvergenceError(f"did not converge: run {len(runs)}")
 
-    monkeypatch.setattr(two_stage, "follow_central_path", run_then_fail)
+    monkeypatch.setattr(run, "follow_central_path", run_then_fail)
     return runs
 
 

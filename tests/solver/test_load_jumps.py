@@ -13,7 +13,9 @@ from tdopf.results.pipeline import VerificationError
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.feeder.subproblem import Subproblem
-from tdopf.solver.master.recovery import Outcome, PathEntry, Stage, choose_next_stage
+from tdopf.solver.interface import FeederStateLostError
+from tdopf.solver.master import two_stage
+from tdopf.solver.master.refinement import refine_solution
 from testbed.grids import write_grid_directory
 from tests.solver.test_degraded_results import set_limits
 from tests.support.solving import RecordingPool
@@ -92,11 +94,19 @@ def test_checkpoints_and_the_warm_start_of_a_confined_feeder_can_be_imported(tmp
     assert Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0), 1.0).import_iterate(warm_start)
 
 
-def test_lost_state_repeats_the_run_before_the_confinement():
-    stages = (Stage.COLD, Stage.SECOND_START, Stage.LOADS_CONFINED)
-    path = list(map(PathEntry, stages, (Outcome.NEGATIVE_PRICES, Outcome.REJECTED, Outcome.STATE_LOST)))
-    flags = {"has_warm_start": False, "has_devices": False, "has_loads_on_jumps": True}
-    assert [choose_next_stage(path[:length], **flags) for length in range(4)] == [*stages, Stage.COLD]
+def test_lost_state_repeats_the_run_before_the_refinements(tmp_path, monkeypatch):
+    grid, errors = create_grid(tmp_path, (1, 1.05), 30), [FeederStateLostError()]
+    expected = RecordingPool(grid).solve_grid()
+
+    def refine_and_lose_state(*arguments, **options):
+        refine_solution(*arguments, **options)
+        if errors:
+            raise errors.pop()
+
+    monkeypatch.setattr(two_stage, "refine_solution", refine_and_lose_state)
+    result, path = RecordingPool(grid).solve_grid(), expected.statistics.solve_path
+    assert result.statistics.solve_path == (*path, "cold:state_lost:0", *path)
+    assert result.warm_start == expected.warm_start
 
 
 # Its voltage minimum needs a bus voltage at which the other feeder's load is on its jump.

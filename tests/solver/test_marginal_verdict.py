@@ -10,8 +10,7 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver
 from tdopf.solver.interface import ConvergenceError
-from tdopf.solver.master import two_stage
-from tdopf.solver.master.recovery import Stage
+from tdopf.solver.master import starts
 from testbed.public_data import requires_public_data
 from testbed.real_day.forecasts import RealDay, format_forecast_time
 from tests.support.known_failures import mark_known_failure
@@ -39,8 +38,7 @@ def solve_marginal_interval(tmp_path_factory):
 
 def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasible(solve_marginal_interval, monkeypatch):
     """See journal/marginal-verdict-of-seed-9504.md. The five failing runs between the diagnoses are omitted."""
-    stages = iter([Stage.WARM, Stage.DIAGNOSIS, Stage.STRICT_DIAGNOSIS])
-    monkeypatch.setattr(two_stage, "choose_next_stage", lambda *_, **__: next(stages, None))
+    monkeypatch.setattr(starts.Starts, "__iter__", lambda _: iter([starts.Start.WARM, starts.Start.RELAXED]))
     with pytest.raises(ConvergenceError):
         solve_marginal_interval()
 

@@ -36,7 +36,7 @@ def test_limit_with_a_wrong_multiplier_does_not_end_the_solve(grid):
 @pytest.mark.parametrize("is_in_iterate", [False, True])
 def test_curvature_does_not_hide_an_error_of_the_iterates_voltage_gradient(grid, monkeypatch, is_in_iterate):
     iterates = []
-    monkeypatch.setattr(two_stage, "compare_with_holding", lambda iterate, *_: iterates.append(iterate))
+    monkeypatch.setattr(two_stage, "refine_solution", lambda iterate, *_, **__: iterates.append(iterate))
     RecordingPool(select_feeder(grid, "regulators")).solve_grid()
     iterate, (reply,) = iterates[-1], iterates[-1].replies
     error = 0.02 * reply[Reply.GRADIENT_V]

@@ -5,7 +5,7 @@ import pytest
 
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.solver.interface import InfeasibleError
-from tdopf.solver.master import diagnosis, two_stage
+from tdopf.solver.master import diagnosis, failure, run
 from tdopf.solver.transmission_only import solve_transmission
 from tests.support.transmission_networks import add_island, update_rows
 
@@ -66,7 +66,7 @@ def test_large_surplus_is_solved_if_the_export_is_near_its_maximum(tmp_path):
 
 
 def test_surplus_is_solved_whichever_dispatch_the_diagnosis_starts_from(tmp_path, monkeypatch):
-    monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: False)
+    monkeypatch.setattr(failure, "has_new_negative_prices", lambda *_: False)
     for seed in range(100):
         network, flow_mw = create_surplus_network(tmp_path, seed)
         assert get_export_mw(network, solve_transmission(network)) == pytest.approx(flow_mw, rel=1e-4)
@@ -100,7 +100,7 @@ def test_second_start_finds_the_cheaper_minimum_with_the_reversed_flow(tmp_path,
     warm_start = solve_transmission(network).warm_start
     network = update_rows(network, "generators", 1, p_min_mw=network.buses.load_mw[1] - 1.5 * flow_mw)
     assert get_export_mw(network, solve_transmission(network, warm_start)) == pytest.approx(flow_mw, rel=1e-4)
-    monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: True)
+    monkeypatch.setattr(run, "has_new_negative_prices", lambda *_: True)
 
     result = solve_transmission(network, warm_start)
 

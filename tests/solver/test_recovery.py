@@ -10,15 +10,8 @@ import pytest
 
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.local.solve import solve_grid
-from tdopf.solver.master import two_stage
-from tdopf.solver.master.recovery import (
-    Outcome,
-    PathEntry,
-    Stage,
-    choose_next_stage,
-    choose_stage_options,
-    has_new_negative_prices,
-)
+from tdopf.solver.master import run
+from tdopf.solver.master.recovery import has_new_negative_prices, scale_dual_tolerances
 from tdopf.solver.master.warm_start import decode_warm_start, encode_warm_start
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.transmission.problem import MasterProblem
@@ -30,41 +23,9 @@ def list_stages(result):
     return [entry.rsplit(":", 1)[0] for entry in result.statistics.solve_path]
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        "warm:converged",
-        "warm:rejected cold:converged",
-        "warm:state_lost warm:failed diagnosis:state_lost diagnosis:infeasible",
-        "warm:rejected cold:failed diagnosis:feasible tightened:converged",
-        "warm:failed diagnosis:failed cold:failed tightened:failed feasible_start:rejected "
-        "strict_diagnosis:failed relaxed:rejected",
-        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed strict_diagnosis:infeasible",
-        "cold:failed diagnosis:failed tightened:failed feasible_start:rejected strict_diagnosis:rejected",
-        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed devices_held:failed "
-        "devices_released:failed strict_diagnosis:feasible relaxed:converged",
-        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed rescaled:converged",
-        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed rescaled:failed "
-        "strict_diagnosis:feasible relaxed:converged",
-        "cold:negative_prices second_start:converged",
-        "warm:negative_prices second_start:rejected",
-        "warm:negative_prices second_start:state_lost warm:negative_prices second_start:rejected",
-    ],
-)
-def test_outcomes_lead_through_the_documented_stages(script):
-    path = [
-        PathEntry(Stage(stage), Outcome(outcome)) for stage, outcome in (each.split(":") for each in script.split())
-    ]
-    facts = {"has_warm_start": script.startswith("warm"), "has_devices": "devices" in script}
-    facts["needs_rescaling"] = "rescaled" in script
-    stages = [choose_next_stage(path[:length], **facts) for length in range(len(path) + 1)]
-    assert stages == [*(entry.stage for entry in path), None]
-
-
-@pytest.mark.parametrize("stage", Stage)
 @pytest.mark.parametrize("cost_weight", [1.0, 0.1])
-def test_every_stage_has_the_same_tolerances_in_unscaled_units(stage, cost_weight):
-    options = choose_stage_options(stage, cost_weight, DEFAULT_OPTIONS)
+def test_every_cost_weight_has_the_same_tolerances_in_unscaled_units(cost_weight):
+    options = scale_dual_tolerances(DEFAULT_OPTIONS, cost_weight)
     for name in ("dual_tolerance", "worst_dual_tolerance", "master_dual_tolerance"):
         assert getattr(options, name) / cost_weight == pytest.approx(getattr(DEFAULT_OPTIONS, name))
     for name in ("primal_tolerance", "relative_gap"):
@@ -101,11 +62,11 @@ def test_run_from_the_feasible_point_solves_a_case_whose_cold_runs_end_infeasibl
 
 def test_first_minimum_is_restored_if_the_second_start_is_no_cheaper(grid, monkeypatch):
     expected = solve_grid(grid, None, process_count=1)
-    monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: True)
+    monkeypatch.setattr(run, "has_new_negative_prices", lambda *_: True)
 
     files = solve_grid(grid, None, process_count=1)
 
     first, second = json.loads(files.pop("summary.json"))["solve_path"]
-    assert first.startswith("cold:negative_prices")
+    assert first.startswith("cold:converged")
     assert second.startswith("second_start:rejected")
     assert files == {name: data for name, data in expected.items() if name != "summary.json"}

@@ -9,7 +9,7 @@ from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.feeder.model import workspace
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Coupling, FeederCommand, Operation
-from tdopf.solver.master import two_stage
+from tdopf.solver.master import run
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, AdvanceParameters
 from tdopf.solver.serial_pool import SerialPool
@@ -29,7 +29,7 @@ def recording(request, grid):
     }.get(request.param, DEFAULT_OPTIONS)
     pool, warm_starts = RecordingPool(grid, options=options), [None] * len(grid.feeders)
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: request.param == "second start")
+        monkeypatch.setattr(run, "has_new_negative_prices", lambda *_: request.param == "second start")
         result = pool.solve_grid()
     if request.param == "rejected steps":
         assert any(command.parameters[0] == Action.RETRY for command, *_ in pool.exchanges[1:])

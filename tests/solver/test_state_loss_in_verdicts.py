@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from tdopf.solver.interface import ConvergenceError, FeederStateLostError, InfeasibleError, Operation
-from tdopf.solver.master import diagnosis, two_stage
+from tdopf.solver.master import diagnosis, verdict
 from tdopf.solver.transmission.power_base import convert_to_base
 from tests.solver.test_verdicts import create_two_branch_grid
 from tests.support.solving import RecordingPool, update_conditions
@@ -51,6 +51,6 @@ def test_state_loss_in_a_last_search_keeps_the_verdict(tmp_path, monkeypatch, se
             raise ConvergenceError("did not converge: injected")
         return diagnosis.diagnose_case(iterate, *arguments, **options)
 
-    monkeypatch.setattr(two_stage, "diagnose_case", diagnose_case)
+    monkeypatch.setattr(verdict, "diagnose_case", diagnose_case)
     grid = update_conditions(create_two_branch_grid(tmp_path), "f", voltage_min_pu=1.3, voltage_max_pu=1.4)
     assert "feeder f" in assert_reason_survives_state_loss(grid, grid.header.transmission)

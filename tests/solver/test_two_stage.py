@@ -8,8 +8,9 @@ import pytest
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, InfeasibleError, Operation
-from tdopf.solver.master import diagnosis, two_stage
+from tdopf.solver.master import diagnosis, run
 from tdopf.solver.master.certificate import Certificate
+from tdopf.solver.master.recovery import scale_dual_tolerances
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, AdvanceParameters, Reply
 from testbed.oracle.monolithic import solve_monolithic_grid
@@ -32,15 +33,15 @@ def create_warm_pool(grid, select_warm_starts=list):
 
 def fail_attempts(monkeypatch, failure_count):
     """Make the first ``failure_count`` attempts fail, and return the growing list of the attempts' strategies."""
-    strategies, follow_central_path = [], two_stage.follow_central_path
+    strategies, follow_central_path = [], run.follow_central_path
 
     def run_attempt(iterate, strategy, *arguments, **options):
-        strategies.append(strategy)
+        strategies.append(scale_dual_tolerances(strategy, iterate.weights.cost))
         if len(strategies) <= failure_count:
             raise ConvergenceError(f"did not converge: attempt {len(strategies)}")
         follow_central_path(iterate, strategy, *arguments, **options)
 
-    monkeypatch.setattr(two_stage, "follow_central_path", run_attempt)
+    monkeypatch.setattr(run, "follow_central_path", run_attempt)
     return strategies
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
-from tdopf.solver.master import two_stage
+from tdopf.solver.master import run, two_stage, verdict
 from tdopf.solver.transmission.power_base import convert_to_base
 from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from tests.solver.test_excess_prices import TRANSMISSION, create_grid, solve_table
@@ -64,8 +64,8 @@ def test_feeder_with_a_power_flow_below_the_collapse_threshold_gets_no_verdict(t
     tables = [f"feeder,element,scale\nf0,load.house,{scale}\n" for scale in (22, 24, 26)]
     for table in tables:
         solve_table(grid, table)
-    monkeypatch.setattr(two_stage, "follow_central_path", raise_failure)
-    monkeypatch.setattr(two_stage, "diagnose_case", raise_failure)
+    monkeypatch.setattr(run, "follow_central_path", raise_failure)
+    monkeypatch.setattr(verdict, "diagnose_case", raise_failure)
     monkeypatch.setattr(two_stage, "solve_with_loads_in_band", raise_failure)
     for table in tables:
         with pytest.raises(ConvergenceError):

@@ -9,7 +9,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
-from tdopf.solver.master import diagnosis, two_stage
+from tdopf.solver.master import diagnosis, two_stage, verdict
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.serial_pool import SerialPool
 from tdopf.solver.transmission.power_base import convert_to_base
@@ -391,7 +391,7 @@ def test_search_with_backtracking_gives_the_reason_if_the_others_fail(tmp_path, 
             raise ConvergenceError("did not converge")
         return diagnosis.diagnose_case(iterate, *arguments)
 
-    monkeypatch.setattr(two_stage, "diagnose_case", fail_without_backtracking)
+    monkeypatch.setattr(verdict, "diagnose_case", fail_without_backtracking)
     network = create_radial_network(tmp_path, 50, load_mw)
     with pytest.raises((ConvergenceError, InfeasibleError), match=expected_reason):
         two_stage.solve_two_stage(network, (), (), SerialPool(()), options=SolverOptions(iteration_limit=1))

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,7 +14,7 @@ from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.huber import compute_huber_threshold
-from tdopf.solver.interface import ConvergenceError, FeederPool, FeederStateLostError, InfeasibleError, SolveError
+from tdopf.solver.interface import ConvergenceError, FeederPool, InfeasibleError, SolveError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.master.coupled import CoupledIterate
@@ -29,8 +29,6 @@ from tdopf.solver.transmission.report import list_violated_limits
 from tdopf.solver.transmission.start import compute_reactive_peak_dispatch, mirror_dispatch
 
 _QUOTED_COUNT = 3
-T = TypeVar("T")
-
 _SEARCH_ATTEMPT_LIMIT = 2
 _AREA_LIMIT = 4  # Of the areas whose flows are reversed one after another.
 _FURTHER_SEARCH_LIMIT = 3  # Each finds causes that are at least ten times smaller than the last one's.
@@ -353,15 +351,8 @@ def is_feasible(
         pool,
     )
     with suppress(ConvergenceError):
-        return repeat_after_state_loss(partial(diagnose_case, iterate)) is None
+        return iterate.path.repeat_after_state_loss("ramp_test", partial(diagnose_case, iterate)) is None
     return False
-
-
-def repeat_after_state_loss(search: Callable[[], T]) -> T:
-    """Return the outcome of ``search``, which begins with a START. The pool limits the number of losses."""
-    while True:
-        with suppress(FeederStateLostError):
-            return search()
 
 
 def _balance_gradients(iterate: CoupledIterate) -> FloatArray:

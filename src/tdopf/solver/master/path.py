@@ -1,8 +1,13 @@
 """The record of a solve: its counters, and the outcome of every run and search. A result lists it as ``solve_path``."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+from tdopf.solver.interface import FeederStateLostError
+
+T = TypeVar("T")
 
 
 class Outcome(StrEnum):
@@ -38,3 +43,11 @@ class SolvePath:
         recorded_count = sum(entry.iteration_count for entry in self.entries)
         self.entries.append(PathEntry(stage, outcome, self.iteration_count - recorded_count))
         return outcome
+
+    def repeat_after_state_loss(self, stage: str, execute_stage: Callable[[], T]) -> T:
+        """Return the value of ``execute_stage``, which begins with a START. The pool limits the number of losses."""
+        while True:
+            try:
+                return execute_stage()
+            except FeederStateLostError:
+                self.record_stage(stage, Outcome.STATE_LOST)
