@@ -30,8 +30,10 @@ which ever stops by itself, and each message reaches a random one. With 3 and 5 
 without the new voter. It also finds one if a recovery starts a copied log, which is why such a log now only counts as an old copy.
 
 If the copied log is needed, as the newest or to complete a majority, both choices can lose a write: starting it if the former machine runs, and
-leaving it out if another disk is old. The recovery waits for `cluster resume`. Only a majority of copies starts by itself, because their former
-machines could form a quorum whatever the successors do.
+leaving it out if another disk is old. The recovery waits for `cluster resume`.The first version started a majority of copies by itself, reasoning that their former machines could form a quorum whatever the successors do.
+That was wrong: such a quorum is harmless, as long as no second machine runs its voters. One former machine and the host that was not copied
+were a second quorum beside the two copies. The exception is gone, so a copy of the whole cluster needs one `cluster resume`. The simulation,
+with a step that replaces a majority at once, finds the loss with the exception, and none in 300 seeds without it.
 
 ## Copied logs that have run
 
@@ -44,8 +46,6 @@ which lost a write. Other recoveries waited for `cluster resume`, even with ever
 | Record that the machine has inherited the voter, before the start | Chosen. It assumes nothing that the start does not |
 | Replace each such voter once the cluster serves | It would exclude the former machines sooner, but empties one member after another just after an outage, each time with a vote missing |
 | Start copies only if every log is one | A `chown` of two hosts beside the replacement of the third still looks like a copy of the cluster |
-
-A majority of new machines in one outage, with one former machine running, therefore remains [not covered](../docs/etcd-safety.md#not-covered).
 
 ## Two lost vote files
 

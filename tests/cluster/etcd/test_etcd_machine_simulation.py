@@ -45,14 +45,14 @@ class Machine:
 class Simulation:
     """Each step reaches a random machine of a random subset of the hosts. No retired machine ever stops by itself."""
 
-    replaces_voter = marks_foreign_logs = True
+    replaces_voter = marks_foreign_logs = refuses_copied_majority = True
 
-    def __init__(self, seed, host_count):
+    def __init__(self, seed, host_count, replaced_count=None):
         self.random, self.numbers = random.Random(seed), itertools.count(2)
         self.host_names = [str(index) for index in range(host_count)]
         voters = frozenset((name, 0) for name in self.host_names)
         self.machines = [Machine(name, (name, 0), [(1, 1, voters)]) for name in self.host_names]
-        self.replaced_names = self.host_names[: host_count // 2]
+        self.replaced_names = self.host_names[: replaced_count or host_count // 2]
         self.acknowledged = []
         self.replacement_count = self.recovery_count = 0
 
@@ -115,6 +115,15 @@ class Simulation:
             successor.generation, successor.log = next(self.numbers), self.random.choice([successor.log, []])
             self.machines.append(successor)
 
+    def replace_hosts(self):
+        """End every machine's process, and give each of the replaced hosts a registered successor."""
+        for machine in self.machines:
+            machine.is_running = machine.is_leader = False
+        for former in list(self.machines):
+            self.add_machine(former)
+        for machine in self.machines:
+            machine.is_admitted = True
+
     def register(self, machine):
         peers = [peer for peer in self.reach_hosts(0.8) if peer.host_name != machine.host_name]
         for peer in peers:
@@ -162,8 +171,11 @@ class Simulation:
                 vote_term=max(machine.term - (not machine.has_voted), machine.position.term),
                 has_foreign_voter=self.marks_foreign_logs and not machine.has_own_voter,
             )
+        copy_count = sum(disk.has_foreign_voter for disk in disks.values())
+        starts_copies = not self.refuses_copied_majority and copy_count >= compute_majority(len(self.host_names))
+        assurance = Assurance.DISKS_ARE_CURRENT if starts_copies else Assurance.NONE
         with suppress(RecoveryBlockedError):
-            for name in plan_recovery(disks, len(self.host_names) - len(disks)):
+            for name in plan_recovery(disks, len(self.host_names) - len(disks), assurance):
                 reached[name].is_running = True
             self.recovery_count += 1
 
@@ -176,6 +188,28 @@ def test_no_acknowledged_write_is_lost_beside_running_former_machines(host_count
     assert sum(len(simulation.acknowledged) for simulation in simulations) > 1000
     assert sum(simulation.replacement_count for simulation in simulations) > 20
     assert sum(simulation.recovery_count for simulation in simulations) > 200
+
+
+def simulate_outage(simulation):
+    """Return how many entries were acknowledged after the outage."""
+    simulation.run(50)
+    simulation.replace_hosts()
+    entry_count = len(simulation.acknowledged)
+    simulation.run(350)
+    return len(simulation.acknowledged) - entry_count
+
+
+@pytest.mark.parametrize(("host_count", "replaced_count"), [(3, 2), (3, 3), (5, 5)])
+def test_no_acknowledged_write_is_lost_when_a_majority_of_the_hosts_gets_new_machines(host_count, replaced_count):
+    assert sum(simulate_outage(Simulation(seed, host_count, replaced_count)) for seed in range(300)) > 20
+
+
+def test_simulation_finds_the_loss_that_starting_a_majority_of_copies_causes():
+    with pytest.raises(WriteLostError):
+        for seed in range(2000):
+            simulation = Simulation(seed, 3, 2)
+            simulation.refuses_copied_majority = False
+            simulate_outage(simulation)
 
 
 @pytest.mark.parametrize("rule", ["replaces_voter", "marks_foreign_logs"])
@@ -211,12 +245,9 @@ def test_recovery_that_needs_the_log_of_a_predecessors_voter_waits_for_the_opera
     assert "c" in plan_recovery(disks, assurance=Assurance.DISKS_ARE_CURRENT)
 
 
-def test_cluster_that_was_copied_as_a_whole_recovers_by_itself():
-    assert set(plan_recovery(dict.fromkeys("abc", MemberDisk(LogPosition(2, 9), has_foreign_voter=True)))) == set("abc")
-
-
-@pytest.mark.xfail(strict=True, reason="a majority of copied logs starts, although one former machine may still run")
-def test_recovery_with_two_copied_logs_of_three_waits_for_the_operator():
-    disks = {name: MemberDisk(LogPosition(2, 9), has_foreign_voter=name != "a") for name in "abc"}
-    with pytest.raises(RecoveryBlockedError):
+@pytest.mark.parametrize("copied_names", ["bc", "abc"])
+def test_recovery_with_a_majority_of_copied_logs_waits_for_the_operator(copied_names):
+    disks = {name: MemberDisk(LogPosition(2, 9), has_foreign_voter=name in copied_names) for name in "abc"}
+    with pytest.raises(RecoveryBlockedError, match=f"former machine of {', '.join(copied_names)} "):
         plan_recovery(disks)
+    assert set(plan_recovery(disks, assurance=Assurance.DISKS_ARE_CURRENT)) == set("abc")

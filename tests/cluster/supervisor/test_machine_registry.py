@@ -163,7 +163,7 @@ def test_copied_host_beside_a_dead_one_counts_on_the_operators_statement(tmp_pat
         cluster.run(lambda context: context.blobs.put(b"data"))
 
 
-def test_cluster_whose_hosts_were_all_copied_starts_and_replaces_its_voters(tmp_path):
+def test_cluster_whose_hosts_were_all_copied_waits_for_the_operator_and_replaces_its_voters(tmp_path):
     with start_deployment(tmp_path, "abc", workers_per_host=0, roles=["etcd"]) as cluster:
         put_value(cluster, b"saved")
         for name in "abc":
@@ -171,7 +171,9 @@ def test_cluster_whose_hosts_were_all_copied_starts_and_replaces_its_voters(tmp_
         for name in "abc":
             shutil.copytree(cluster.get_host(name).path, cluster.get_host(f"new-{name}").path)
             cluster.start_host(f"new-{name}")
-        cluster.wait_until_ready()
+        wait_until(lambda: "may still vote with it" in cluster.get_process_state("etcd-0").problem)
+        wait_until(lambda: not cluster.run(lambda context: survey_members(context.config, context.rpc)).errors)
+        cluster.run(lambda context: resume_cluster(context, Assurance.DISKS_ARE_CURRENT))
         # A later recovery must not count these logs as copies.
         survey = cluster.run(lambda context: survey_members(context.config, context.rpc))
         assert survey.probes and not any(probe.disk.has_foreign_voter for probe in survey.probes.values())

@@ -141,11 +141,11 @@ def choose_empty_voters(
 def _exclude_foreign_voters(
     ranking: list[str], disks: Mapping[str, MemberDisk], majority: int, assurance: Assurance
 ) -> list[str]:
-    """Start no voter that a former machine may be running. If they are a majority, the whole cluster was copied."""
+    """Start no voter that a former machine may be running. Only the operator knows that it is off."""
     own = [name for name in ranking if not disks[name].has_foreign_voter]
     if len(own) >= majority and disks[own[0]].log_position == disks[ranking[0]].log_position:
         return own
-    if len(ranking) - len(own) < majority and assurance < Assurance.DISKS_ARE_CURRENT:
+    if assurance < Assurance.DISKS_ARE_CURRENT:
         names = ", ".join(name for name in ranking if name not in own)
         reason = f"a copied log is needed, and the former machine of {names} may still vote with it: power that off"
         raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
@@ -185,6 +185,7 @@ def _plan_without_majority_of_logs(
         return dict.fromkeys(disks, StartMode.BOOTSTRAP)
     if (absent_count or len(lost) >= majority) and assurance < Assurance.LOSS_IS_ACCEPTED:
         raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
+    _exclude_foreign_voters(survivors, disks, len(survivors), assurance)
     # An unfinished rejoin may have ended a member's vote. If the choice yields no quorum, the next recovery differs.
     candidates = random.sample(lost, len(lost)) + random.sample(rejoining, len(rejoining))
     empty = candidates[: majority - len(survivors)]
