@@ -13,13 +13,19 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, ClusterClock
-from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, fetch_clock_state, follow_clock_state
+from tdopf.cluster.runtime.clock_exchange import (
+    GET_CLOCK_STATE,
+    fetch_clock_state,
+    follow_clock_state,
+    measure_time_bounds,
+)
 from tdopf.cluster.runtime.clock_history import read_clock_history
+from tdopf.cluster.supervisor.operations import add_host
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import cancel_tasks
 from testbed.clocks import advance_clocks, enable_clock_faults, set_clock_error, suspend_host
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until, wait_until_async
-from testbed.deployment import start_deployment
+from testbed.deployment import create_loopback_host, start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history
 
 DAY = 86400.0
@@ -83,19 +89,39 @@ def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable
         assert not cluster.run(publish_and_correct_clock).result_expired
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lacks the gaps of a single machine's clock")
-def test_result_from_before_a_clock_correction_stays_readable_in_another_cluster(tmp_path, monkeypatch):
-    async def publish_and_back_up(context):
-        grid = GridDriver(context)
-        await grid.register_model()
-        await grid.elect_leader()
-        await grid.catalog.update_policy(grid.name, result_retention_seconds=30 * DAY)
-        set_clock_error(cluster, -60 * DAY)
-        with patch.object(time, "time", lambda: time.time_ns() / 1e9 - 60 * DAY):
-            case, *_ = await publish_history(grid, range(2))
+async def publish_with_slow_clock(cluster, context):
+    grid = GridDriver(context)
+    await grid.register_model()
+    await grid.elect_leader()
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=30 * DAY)
+    set_clock_error(cluster, -60 * DAY)
+    with patch.object(time, "time", lambda: time.time_ns() / 1e9 - 60 * DAY):
+        case, *_ = await publish_history(grid, range(2))
+    await measure_time_bounds(context)  # The supervisor otherwise reads its clock only every 2 s.
+    return grid.name, case.case_id
+
+
+def test_result_from_before_a_clock_correction_stays_readable_with_a_second_host(tmp_path, monkeypatch):
+    async def publish_and_add_host(context):
+        name, case_id = await publish_with_slow_clock(cluster, context)
         set_clock_error(cluster, 0.0)
+        await add_host(context, create_loopback_host("b"), 0)
+        return await GridDriver(context).catalog.get_case(name, case_id)
+
+    enable_clock_faults(monkeypatch)
+    monkeypatch.setattr(CLUSTER_CLOCK, "state", None)
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        assert not cluster.run(publish_and_add_host).result_expired
+
+
+@pytest.mark.parametrize("is_corrected", [True, False])
+def test_result_of_a_slow_single_clock_stays_readable_in_another_cluster(tmp_path, monkeypatch, is_corrected):
+    async def publish_and_back_up(context):
+        name, case_id = await publish_with_slow_clock(cluster, context)
+        if is_corrected:
+            set_clock_error(cluster, 0.0)
         await create_backup(context, backup_directory, lambda *_: None)
-        return grid.name, case.case_id
+        return name, case_id
 
     async def restore_case(context):
         await restore_backup(context, backup_directory, None, lambda *_: None)

@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.catalog.tokens import merge_revocations, read_revocations
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
+from tdopf.cluster.runtime.clock_exchange import fetch_single_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
 from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
@@ -144,7 +145,10 @@ async def _copy_catalog(
         if lost <= previously_lost:
             revocations = await read_revocations(context.etcd)
             version = await _fetch_format_version(context)
-            return Snapshot(version, created_at, grids, frozenset(lost), errors, revocations), refs - lost
+            clock_history = await fetch_single_clock_history(context)
+            return Snapshot(
+                version, created_at, grids, frozenset(lost), errors, revocations, clock_history
+            ), refs - lost
 
 
 async def _find_grid_errors(context: ClusterContext) -> dict[str, str]:

@@ -6,6 +6,7 @@ nothing, and can be repeated.
 
 import asyncio
 import itertools
+import time
 import uuid
 from collections.abc import Collection, Sequence
 from contextlib import suppress
@@ -25,9 +26,10 @@ from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
 from tdopf.cluster.catalog.marks import format_restoration_counter
 from tdopf.cluster.catalog.tokens import apply_revocations, merge_revocations
-from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored
+from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored, record_clock_gaps
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
+from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement
@@ -134,8 +136,11 @@ async def restore_backup(
         mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
         now, _ = await measure_time_bounds(context)
+        # A single clock may still have been behind at the backup, so the time since then is a gap too.
+        history = snapshot.clock_history
+        clock_gaps = history.add_reading(now.clamp_time(time.time()), 0.0).gaps if history else ()
         grids = tuple(
-            _adapt_grid(grid, unused, damaged, now.earliest)
+            _adapt_grid(grid, unused, damaged, now.earliest, clock_gaps)
             for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )
         grids = tuple([await _drop_lost_archive_blobs(context.blobs, grid, damaged) for grid in grids])
@@ -193,9 +198,11 @@ async def _write_grids(restoration: _Restoration, grids: Sequence[GridSnapshot])
     await restoration.commit_step([*entries[:final_count], *records])
 
 
-def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef], now: float) -> GridSnapshot:
+def _adapt_grid(
+    grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef], now: float, clock_gaps: Sequence[TimeRange]
+) -> GridSnapshot:
     """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
-    record = replace(mark_restored(grid.record, unused.id.incarnation), created_at=now)
+    record = replace(mark_restored(record_clock_gaps(grid.record, clock_gaps), unused.id.incarnation), created_at=now)
     if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
         record = mark_publications_lost(record, record.latest.case.sequence_time)
     return replace(grid, record=record)

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.references import ReadBlob, ReferenceWalker
+from tdopf.cluster.runtime.clock_history import ClockHistory
 from tdopf.cluster.storage.digest import BlobRef
 
 
@@ -14,6 +15,7 @@ class Snapshot(Struct, frozen=True, tag_field="format", tag="backup/1"):
     lost_blobs: frozenset[BlobRef] = frozenset()  # No reachable storage node had an intact copy of these.
     omitted_grids: dict[str, str] = {}  # By name: why the cluster refused to read the grid.
     token_revocations: dict[str, float] = {}  # The result of ``read_revocations``.
+    clock_history: ClockHistory | None = None  # Of a cluster's only host. No majority has confirmed its times.
 
 
 async def list_blobs(

@@ -4,6 +4,7 @@ from datetime import datetime, timedelta
 
 from msgspec import Struct, field
 
+from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 
@@ -155,6 +156,7 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     # A correction that etcd has lost may have replaced any case whose time is in one of these ranges.
     lost_correction_ranges: tuple[SequenceRange, ...] = ()
     created_at: float = 0.0  # When the grid was added or restored. Recorded since directory version 4.
+    clock_gap: TimeRange | None = None  # The merged gaps of the single clocks that the grid has left.
 
     @property
     def id(self) -> GridId:

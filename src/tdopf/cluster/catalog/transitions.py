@@ -18,7 +18,7 @@ from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, NoResult
 from tdopf.cluster.catalog.marks import Mark, compute_mark
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication, SequenceRange
 from tdopf.cluster.runtime.clock import TimeRange
-from tdopf.cluster.runtime.clock_history import count_gap_seconds
+from tdopf.cluster.runtime.clock_history import count_gap_seconds, merge_gaps
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
@@ -242,16 +242,28 @@ def get_retention_start(case: CaseRecord) -> float:
     return case.finished_before or max(case.finished_at or 0.0, case.received_at, case.forecast_time.timestamp())
 
 
+def record_clock_gaps(grid: GridRecord, clock_gaps: Iterable[TimeRange]) -> GridRecord:
+    """Return ``grid`` for use without the single clock that has ``clock_gaps``. A repetition changes nothing."""
+    return replace(grid, clock_gap=merge_gaps(_list_clock_gaps(grid, clock_gaps)))
+
+
+def _list_clock_gaps(grid: GridRecord, clock_gaps: Iterable[TimeRange]) -> list[TimeRange]:
+    if not (recorded := grid.clock_gap):
+        return list(clock_gaps)
+    later = [TimeRange(max(start, recorded.latest), end) for start, end in clock_gaps if end > recorded.latest]
+    return [recorded, *later]
+
+
 def apply_retention(
     grid: GridRecord, case: CaseRecord, earliest_now: float, clock_gaps: Iterable[TimeRange] = ()
 ) -> CaseRecord:
     """Return ``case`` with the expiry flags that the grid's policy implies. The latest result never expires.
 
-    Its age excludes ``clock_gaps``, in which a single clock may have been corrected.
+    Its age excludes ``clock_gaps`` and the grid's own, in which a single clock may have been corrected.
     """
     if case.finished_at is None or (grid.latest and grid.latest.case.case_id == case.case_id):
         return case
-    start = get_retention_start(case)
+    start, clock_gaps = get_retention_start(case), _list_clock_gaps(grid, clock_gaps)
     age, policy = earliest_now - start - count_gap_seconds(clock_gaps, start, earliest_now), grid.policy
     is_result_old, are_nodes_old = (
         period is not None and age > period

@@ -24,7 +24,7 @@ from tdopf.cluster.runtime.clock import (
     undo_monotonic_jump,
     update_clock_state,
 )
-from tdopf.cluster.runtime.clock_history import read_clock_history, write_clock_history
+from tdopf.cluster.runtime.clock_history import ClockHistory, read_clock_history, write_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.method import Method, RpcError
 from tdopf.cluster.transport.tasks import AttemptsFailedError, gather_quorum
@@ -35,6 +35,7 @@ _TIMEOUT_SECONDS = 1.0
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
 _REFRESH_TIMEOUT_SECONDS = 0.5
 _HISTORY_WRITE_INTERVAL_SECONDS = 60.0
+_HISTORY_TIMEOUT_SECONDS = 30.0
 
 
 class ClockReading(msgspec.Struct, frozen=True):
@@ -149,6 +150,15 @@ async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple
     readings = [reply for reply in replies if isinstance(reply, ClockReading)]
     bounds = compute_bounds([TimeRange(each.wall_time, each.wall_time) for each in readings], len(hosts))
     return bounds, tuple(gap for reading in readings for gap in reading.gaps)
+
+
+async def fetch_single_clock_history(context: ClusterContext) -> ClockHistory | None:
+    """Return None if the cluster has several hosts. Raises ``RpcError``."""
+    if len(context.config.hosts) > 1:
+        return None
+    address = context.config.hosts[0].address
+    reading = await context.rpc.call(address, READ_CLOCKS, None, timeout=_HISTORY_TIMEOUT_SECONDS)
+    return ClockHistory(reading.wall_time, reading.gaps)
 
 
 async def measure_current_time(context: ClusterContext) -> float:

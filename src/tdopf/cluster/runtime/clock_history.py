@@ -1,7 +1,7 @@
 """What a supervisor remembers of the clocks across its restarts."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -37,6 +37,14 @@ class ClockHistory(msgspec.Struct, frozen=True):
 def count_gap_seconds(gaps: Iterable[TimeRange], start_time: float, end_time: float) -> float:
     """Return how much of the wall time from ``start_time`` to ``end_time`` lies in ``gaps``."""
     return sum(max(0.0, min(gap.latest, end_time) - max(gap.earliest, start_time)) for gap in gaps)
+
+
+def merge_gaps(gaps: Sequence[TimeRange]) -> TimeRange | None:
+    """Return one gap with the total length and the end of ``gaps``. It includes at least as much after any time."""
+    if not gaps:
+        return None
+    end_time = max(gap.latest for gap in gaps)
+    return TimeRange(end_time - sum(gap.latest - gap.earliest for gap in gaps), end_time)
 
 
 def read_clock_history(path: Path, wall_time: float) -> ClockHistory:

@@ -6,8 +6,11 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.grid_store import GridStore
+from tdopf.cluster.catalog.transitions import Change, record_clock_gaps
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.runtime.clock_exchange import fetch_single_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
 from tdopf.cluster.supervisor.config_exchange import (
@@ -40,6 +43,8 @@ async def update_config(
     await validate_successor(current, updated)
     if len(current.storage_groups) == 1 < len(updated.storage_groups):
         await _require_upgraded_hosts(context, current)
+    if len(updated.hosts) > 1 and current.get_nodes(Role.ETCD) and current.get_nodes(Role.STORAGE):
+        await _store_single_clock_gaps(context)
     chosen, unreached_hosts = await _commit_successor(context, current, updated, accepts_data_loss)
     if chosen:
         directory.follow_config(chosen)
@@ -86,6 +91,14 @@ async def _commit_successor(
     if (chosen := chosen or await fetch_newest_config(context)) is None:
         return None, []
     return chosen, await send_config(context, chosen, list(dict.fromkeys((*current.hosts, *chosen.hosts))))
+
+
+async def _store_single_clock_gaps(context: ClusterContext) -> None:
+    """A host's gaps count only while it is the only one, so the grids must keep them."""
+    if (history := await fetch_single_clock_history(context)) and history.gaps:
+        store = GridStore(context.etcd, context.blobs)
+        for grid in await store.read_all_grids():
+            await store.update_grid(grid.id, lambda record: Change(record_clock_gaps(record, history.gaps)))
 
 
 async def _require_upgraded_hosts(context: ClusterContext, config: ClusterConfig) -> None:
