@@ -1,0 +1,192 @@
+"""The passes that secure a dispatch: each screens the iterate, and corrects the master's rows; see docs/security.md."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import IntegerArray
+from tdopf.model.contingency import OperatingPoint
+from tdopf.model.screening import ScreeningQuery
+from tdopf.model.security import SecurityPolicy, SecurityRows
+from tdopf.model.security_task import SecurityTask
+from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.interface import ConvergenceError, Operation
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.path import Outcome
+from tdopf.solver.master.run import Run, complete_run
+from tdopf.solver.master.security_pairs import (
+    Assessment,
+    Pairs,
+    RowState,
+    assess_pairs,
+    collect_pairs,
+    compute_limit_slopes,
+    select_row_pairs,
+)
+from tdopf.solver.master.security_warm_start import CarriedRows
+from tdopf.solver.options import SecurityOptions
+from tdopf.solver.transmission.constraints.outages import (
+    OutageLimits,
+    compute_excess_prices,
+    list_monitored_voltages,
+    list_row_values,
+)
+from tdopf.solver.transmission.constraints.security import SecurityModel
+from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, decode_voltage_monitors
+from tdopf.solver.transmission.problem import MasterPoint
+from tdopf.solver.transmission.report import build_solution
+from tdopf.solver.transmission.start import export_iterate, import_iterate
+
+SCREENING, SECURED = "screening", "secured"
+
+
+class _Screening(NamedTuple):
+    point: OperatingPoint
+    state: RowState
+    pairs: Pairs
+    assessment: Assessment
+    collapse_count: int  # Of the outages without a power flow.
+
+
+class SecurityPasses:
+    """The passes of one run. They depend only on its iterates, so a run that is repeated has the same ones."""
+
+    def __init__(self, task: SecurityTask, options: SecurityOptions, reserve_solve_count: int) -> None:
+        self._task, self._options, self._coarse_count = task, options, options.coarse_pass_limit
+        self._reserve_solve_count = max(reserve_solve_count - 1, 0)
+
+    def revise_rows(self, iterate: CoupledIterate) -> bool:
+        """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
+        if not (self._coarse_count and _is_near_optimum(iterate)):
+            return False
+        screening = _screen_iterate(iterate, self._task, may_be_final=False)
+        is_revised = self._needs_revision(iterate, screening)
+        self._coarse_count = (self._coarse_count - 1) * is_revised
+        if is_revised:
+            iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
+            self._apply_screening(iterate, screening)
+        return is_revised
+
+    def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
+        """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
+        options = replace(run.options, iteration_limit=self._options.iteration_limit)
+        run = run._replace(options=options, revise=None, start_operation=Operation.RESTART)
+        screening = _screen_iterate(iterate, self._task, may_be_final=True)
+        for _ in range(self._options.final_pass_limit):
+            if not self._needs_revision(iterate, screening):
+                return
+            saved = iterate.save_solution()
+            try:
+                self._apply_screening(iterate, screening)
+                complete_run(iterate, run)
+            except ConvergenceError:
+                iterate.path.record_stage(SECURED, Outcome.FAILED)
+                iterate.restore_solution(saved)
+                return
+            iterate.path.record_stage(SECURED, Outcome.CONVERGED)
+            screening = _screen_iterate(iterate, self._task, may_be_final=True)
+
+    def get_carried_rows(self, iterate: CoupledIterate) -> CarriedRows:
+        security = iterate.problem.security
+        return CarriedRows(security.rows if security else NO_ROWS, self._reserve_solve_count)
+
+    def _needs_revision(self, iterate: CoupledIterate, screening: _Screening) -> bool:
+        options, assessment, security = self._options, screening.assessment, iterate.problem.security
+        if screening.collapse_count and self._task.policy.reactive_reserve_fraction:
+            self._reserve_solve_count = options.reserve_solve_count
+        if bool(self._reserve_solve_count) != bool(security and security.has_reactive_reserve):
+            return True
+        tolerated_gap = options.relative_gap * abs(iterate.compute_objective())
+        return assessment.unpriced_excess > options.unpriced_tolerance or assessment.gap > tolerated_gap
+
+    def _apply_screening(self, iterate: CoupledIterate, screening: _Screening) -> None:
+        """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
+        options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
+        rows = _fit_rows(iterate, screening.point, select_row_pairs(screening.pairs, terminal_count, options))
+        security = SecurityModel(self._task.policy, rows, bool(self._reserve_solve_count))
+        error = screening.assessment.largest_error_pu
+        barrier = float(np.clip(options.barrier_per_error * error, *options.barrier_range))
+        stored = export_iterate(iterate.problem, iterate.master)
+        iterate.problem = iterate.full_problem = iterate.full_problem.replace_security(security)
+        iterate.problem.cost_scale = iterate.cost_scale
+        master = import_iterate(iterate.problem, stored, barrier)
+        assert master is not None
+        iterate.master = master
+        iterate.recenter(barrier)
+        iterate.screen_limits()
+
+
+def choose_security_weight(iterate: CoupledIterate, policy: SecurityPolicy) -> float:
+    """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
+    price = iterate.nominal_cost_scale * iterate.problem.network.base_mva * policy.overload_price_per_mvah
+    return max(iterate.options.security.scaled_overload_price / price, iterate.options.scarcity_cost_weight)
+
+
+def _is_near_optimum(iterate: CoupledIterate) -> bool:
+    """This holds no later than the conditions for rounding."""
+    options, residuals = iterate.options, iterate.residuals
+    is_balanced = iterate.barrier <= options.security.coarse_barrier and iterate.length > 0
+    is_balanced &= residuals.primal <= options.security.coarse_primal_pu
+    is_matched = max(residuals.relative_mismatch, residuals.dual) <= options.rounding_mismatch
+    return is_matched and (is_balanced or iterate.barrier <= options.rounding_barrier)
+
+
+def _screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final: bool) -> _Screening:
+    options, network = iterate.options.security, iterate.problem.network
+    state = describe_rows(iterate.point, task.policy)
+    point = task.create_point(build_solution(iterate.problem, iterate.master, *iterate.power.T.copy()))
+    terminal_pairs, bus_pairs = _split_pairs(2 * len(network.branches.from_index), state)
+    query = ScreeningQuery(
+        task.outages,
+        listed_overload=np.inf,
+        listed_voltage_excess_pu=np.inf,
+        candidate_overload=-options.candidate_flow_distance,
+        candidate_voltage_excess_pu=-options.candidate_voltage_distance_pu,
+        candidate_count=options.new_row_count,
+        watched_terminals=terminal_pairs,
+        watched_buses=np.unique(bus_pairs, axis=0),
+    )
+    findings = task.screen_outages(point, query, may_be_final=may_be_final)
+    pairs = collect_pairs(point.network, findings, state)
+    assessment = assess_pairs(pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1))
+    return _Screening(point, state, pairs, assessment, int(np.count_nonzero(~findings.outages.is_converged)))
+
+
+def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
+    if not (families := point.constraints.list_families(OutageLimits)):
+        return RowState(NO_ROWS.outage, NO_ROWS.monitor, NO_ROWS.offset, NO_ROWS.limit, NO_ROWS.limit)
+    (family, indices), problem = families[0], point.problem
+    rows, price = family.rows, compute_excess_prices(problem.network, policy, family.rows.monitor >> 1)
+    limit = rows.limit + rows.limit_slope * point.iterate.x[family.voltage_variable]
+    share = point.iterate.z[indices] / (problem.cost_scale * price)
+    return RowState(rows.outage, rows.monitor, family.values, limit, share)
+
+
+def price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
+    state, terminal_count = describe_rows(point, policy), len(point.formulation.terminal_bus)
+    (terminal_pairs, bus_pairs), is_flow = _split_pairs(terminal_count, state), state.monitor < terminal_count
+    sign = decode_voltage_monitors(terminal_count, state.monitor[~is_flow])[1]
+    terminal_price = policy.overload_price_per_mvah * state.price_share[is_flow]
+    bus_price = sign * policy.voltage_price_per_pu_h * state.price_share[~is_flow]
+    return SecurityRows(terminal_pairs, terminal_price, bus_pairs, bus_price)
+
+
+def _split_pairs(terminal_count: int, pairs: Pairs | RowState) -> tuple[IntegerArray, IntegerArray]:
+    """Return [pair, (outage, terminal)] of the flows, and [pair, (outage, bus)] of the voltages."""
+    is_flow = pairs.monitor < terminal_count
+    bus = decode_voltage_monitors(terminal_count, pairs.monitor[~is_flow])[0]
+    return np.column_stack([pairs.outage, pairs.monitor])[is_flow], np.column_stack([pairs.outage[~is_flow], bus])
+
+
+def _fit_rows(iterate: CoupledIterate, point: OperatingPoint, pairs: Pairs) -> OutageRows:
+    """Return rows that have the values of ``pairs`` at ``iterate``, and the factors of ``point``."""
+    state, terminal_count = iterate.point.state, len(iterate.point.formulation.terminal_bus)
+    is_flow, factor = pairs.monitor < terminal_count, np.empty((len(pairs.outage), 2, 2), complex)
+    factor[is_flow], by_voltage = OutageScreener(point).compute_factors(*_split_pairs(terminal_count, pairs))
+    factor[~is_flow] = decode_voltage_monitors(terminal_count, pairs.monitor[~is_flow])[1][:, None, None] * by_voltage
+    slope = compute_limit_slopes(point.network, pairs)
+    limit = pairs.limit - slope * state.x[list_monitored_voltages(state.model, pairs.monitor)]
+    rows = OutageRows(pairs.outage, pairs.monitor, factor, np.zeros(len(limit), complex), limit, slope)
+    sums = list_row_values(state.model, rows)
+    return replace(rows, offset=pairs.value - sums.compute_values(state.x, state.terminal_power[sums.part_terminal]))

@@ -1,0 +1,120 @@
+"""What a screening shows about the master's rows, and which rows follow it, as pure functions."""
+
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.branch_ratings import get_current_limits
+from tdopf.model.screening import FlowTable, ScreeningFindings, VoltageTable
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.options import SecurityOptions
+from tdopf.solver.transmission.outage_rows import VOLTAGE_MIRROR_PU, compute_pair_keys, encode_voltage_monitors
+
+PRICED_SHARE = 0.99  # An element is priced if its rows' prices add up to this part of the price of its excess.
+BINDING_SHARE = 1e-4  # A row binds if it has this part.
+
+
+class RowState(NamedTuple):
+    """The master's rows at the screened point, in per unit. ``outage_rows.py`` defines the terms."""
+
+    outage: IntegerArray
+    monitor: IntegerArray
+    value: ComplexArray
+    limit: FloatArray
+    price_share: FloatArray  # The multiplier over the price of the excess.
+
+
+class Pairs(NamedTuple):
+    """Pairs of an outage and a monitor, by element and then by falling relative excess."""
+
+    outage: IntegerArray
+    monitor: IntegerArray
+    value: ComplexArray
+    limit: FloatArray
+    scale: FloatArray  # The unit of a relative excess: the limit of a flow, and 1 for a voltage.
+    row: IntegerArray  # Its index among the present rows, or -1.
+    price_share: FloatArray
+    is_solved: BoolArray  # Otherwise the outage has no power flow, and the value is that of the row.
+
+    @property
+    def excess(self) -> FloatArray:
+        return abs(self.value) - self.limit
+
+    def select_pairs(self, indices: IntegerArray | BoolArray) -> Self:
+        return type(self)(*(column[indices] for column in self))
+
+    def label_elements(self) -> tuple[IntegerArray, IntegerArray]:
+        """Return the first pair of each element, and each pair's index among the elements."""
+        return np.unique(self.monitor >> 1, return_index=True, return_inverse=True)[1:]
+
+
+class Assessment(NamedTuple):
+    unpriced_excess: float  # The largest, as a part of its rating or in pu of voltage.
+    # In $/h: by how much the cost with the true penalties exceeds the bound that the rows' multipliers give.
+    gap: float
+    largest_error_pu: float  # The largest change of an element's excess that correcting its rows can cause.
+
+
+def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, state: RowState) -> Pairs:
+    """Return the candidates of ``findings``, and the pair of each row whose monitor is still energised."""
+    terminal_count, row_keys = 2 * len(network.branches.from_index), compute_pair_keys(state.outage, state.monitor)
+    flows = FlowTable.concatenate_rows([findings.watched_flows, findings.flows])
+    voltages = VoltageTable.concatenate_rows([findings.watched_voltages, findings.voltages])
+    voltage = np.where(voltages.is_upper, 0.0, VOLTAGE_MIRROR_PU) + np.where(voltages.is_upper, 1, -1) * np.array(
+        [voltages.voltage_pu, voltages.limit_pu]
+    )
+    is_kept = np.isin(state.outage, findings.outages.outage[~findings.outages.is_converged])
+    outage = np.concatenate([flows.outage, voltages.outage, state.outage[is_kept]])
+    voltage_monitor = encode_voltage_monitors(terminal_count, voltages.bus, voltages.is_upper)
+    monitor = np.concatenate([flows.terminal, voltage_monitor, state.monitor[is_kept]])
+    value = np.concatenate([flows.power_mva / network.base_mva, voltage[0], state.value[is_kept]])
+    limit = np.concatenate([flows.limit_mva / network.base_mva, voltage[1], state.limit[is_kept]])
+    keys, row = compute_pair_keys(outage, monitor), np.full(len(outage), -1)
+    _, distinct = np.unique(keys, return_index=True)
+    _, matches, rows = np.intersect1d(keys[distinct], row_keys, assume_unique=True, return_indices=True)
+    row[distinct[matches]] = rows
+    scale, is_solved = np.where(monitor < terminal_count, limit, 1.0), np.arange(len(row)) < len(row) - is_kept.sum()
+    pairs = Pairs(outage, monitor, value, limit, scale, row, np.append(state.price_share, 0.0)[row], is_solved)
+    pairs = pairs.select_pairs(distinct[np.isfinite(limit[distinct])])
+    return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
+
+
+def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray) -> Assessment:
+    """``excess_price`` is that of each pair's element."""
+    if not len(pairs.outage):
+        return Assessment(0.0, 0.0, 0.0)
+    (first, owner), excess = pairs.label_elements(), pairs.excess
+    is_priced = np.bincount(owner, pairs.price_share) >= PRICED_SHARE
+    is_binding = pairs.price_share >= BINDING_SHARE
+    allowed = np.maximum.reduceat(np.where(is_binding & is_priced[owner], excess, 0.0), first).clip(0.0)
+
+    def compute_gaps(excess: FloatArray) -> FloatArray:
+        return np.maximum.reduceat(excess, first).clip(0.0) - np.bincount(owner, pairs.price_share * excess)
+
+    # The barrier leaves the rows a gap of their own, which no pass would remove.
+    modelled = np.append(abs(state.value) - state.limit, 0.0)[pairs.row]
+    gaps = (compute_gaps(excess) - compute_gaps(modelled)).clip(0.0)
+    unpriced = (excess - allowed[owner]) / pairs.scale
+    return Assessment(float(unpriced.max()), float(gaps @ excess_price[first]), float(gaps.max()))
+
+
+def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions) -> Pairs:
+    """Return the pairs that are rows from now on: those that bind, the worst, and present rows that are still near."""
+    (first, owner), is_flow = pairs.label_elements(), pairs.monitor < terminal_count
+    distance = (pairs.excess[first].clip(0.0)[owner] - pairs.excess) / pairs.scale
+    distance /= np.where(is_flow, options.candidate_flow_distance, options.candidate_voltage_distance_pu)
+    is_binding, rank = pairs.price_share >= BINDING_SHARE, np.arange(len(owner)) - first[owner]
+    is_candidate = (rank < options.new_row_count) & (distance < 1)
+    is_selected = is_binding | is_candidate | (pairs.row >= 0) & ((distance < 2) | ~pairs.is_solved)
+    order = np.lexsort((rank, ~is_binding & (rank > 0), ~is_selected, owner))
+    return pairs.select_pairs(order[is_selected[order] & (rank < options.element_row_limit)])
+
+
+def compute_limit_slopes(network: TransmissionNetwork, pairs: Pairs) -> FloatArray:
+    """Return the derivative of each limit by its terminal's voltage, which only a limit of the current has."""
+    currents, slopes = get_current_limits(network.branches).ravel(), np.zeros(len(pairs.limit))
+    rows = np.flatnonzero(pairs.monitor < len(currents))
+    rows = rows[pairs.limit[rows] < network.branches.rating_mva[pairs.monitor[rows] >> 1] / network.base_mva]
+    slopes[rows] = np.nan_to_num(currents[pairs.monitor[rows]] / network.base_mva, posinf=0.0)
+    return slopes

@@ -1,0 +1,50 @@
+"""The rows that a secured solve leaves to the next one. They precede the master's warm start."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray
+from tdopf.model.security_task import SecurityTask
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.master.warm_start import is_warm_start_of
+from tdopf.solver.transmission.outage_rows import NO_ROWS, TABLE_WIDTH, OutageRows, decode_voltage_monitors
+from tdopf.solver.transmission.problem import MasterProblem
+
+_FORMAT_VERSION = -1  # No version of ``warm_start.py`` has it, so a release without rows starts cold.
+_HEADER_LENGTH = 3
+
+
+class CarriedRows(NamedTuple):
+    rows: OutageRows = NO_ROWS
+    reserve_solve_count: int = 0  # This many further solves keep the reactive reserve.
+
+
+def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
+    if not (len(carried.rows) or carried.reserve_solve_count):
+        return warm_start
+    header = [_FORMAT_VERSION, carried.reserve_solve_count, len(carried.rows)]
+    return np.append(header, carried.rows.encode_table()).tobytes() + warm_start
+
+
+def detach_rows(
+    warm_start: bytes | None, problem: MasterProblem, task: SecurityTask | None
+) -> tuple[bytes | None, CarriedRows]:
+    """Return the master's own warm start, and those of its rows that apply to ``problem`` and ``task``."""
+    if not warm_start or (stored := np.frombuffer(warm_start))[0] != _FORMAT_VERSION:
+        return warm_start, CarriedRows()
+    end = _HEADER_LENGTH + TABLE_WIDTH * int(stored[2])
+    warm_start = stored[end:].tobytes()
+    if not (task and is_warm_start_of(problem, warm_start)):
+        return warm_start, CarriedRows()
+    rows = OutageRows.decode_table(stored[_HEADER_LENGTH:end].reshape(-1, TABLE_WIDTH))
+    is_kept = np.isin(rows.outage, task.outages) & _find_monitors_in_service(problem.network, rows)
+    return warm_start, CarriedRows(rows.select_rows(is_kept), int(stored[1]))
+
+
+def _find_monitors_in_service(network: TransmissionNetwork, rows: OutageRows) -> BoolArray:
+    branches = network.branches.in_service
+    is_flow, result = rows.monitor < 2 * len(branches), np.empty(len(rows), np.bool_)
+    result[is_flow] = branches[rows.monitor[is_flow] >> 1]
+    result[~is_flow] = network.buses.in_service[decode_voltage_monitors(2 * len(branches), rows.monitor[~is_flow])[0]]
+    return result
