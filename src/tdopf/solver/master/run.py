@@ -1,5 +1,6 @@
 """A run from its start to the result: the central path, the second start and the refinements."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -31,6 +32,8 @@ class Run(NamedTuple):
     shortage: ShortagePolicy | None
     observe: Observer | None
     is_first: bool  # No diagnosis precedes it, so a sign of infeasibility ends it.
+    revise: Callable[[CoupledIterate], bool] | None = None  # See ``follow_central_path``.
+    start_operation: Operation = Operation.START  # Of a shortage. RESTART keeps the saved solution.
 
 
 def complete_run(iterate: CoupledIterate, run: Run) -> None:
@@ -40,12 +43,12 @@ def complete_run(iterate: CoupledIterate, run: Run) -> None:
         return InfeasibilityMonitor(run.options) if run.is_first else None
 
     if (policy := run.shortage) and not iterate.problem.shortage:
-        follow_central_path(iterate, run.options, run.observe, create_monitor(), has_shortage_prices)
+        follow_central_path(iterate, run.options, run.observe, create_monitor(), has_shortage_prices, run.revise)
         is_short = has_shortage_prices(iterate) or _has_excess_in_shortage(iterate)
         if not (is_short or exceeds_shortage_prices(iterate, policy)):
             return
-        continue_with_shortage(iterate, policy, run.device_policies)
-    follow_central_path(iterate, run.options, run.observe, create_monitor())
+        continue_with_shortage(iterate, policy, run.device_policies, run.start_operation)
+    follow_central_path(iterate, run.options, run.observe, create_monitor(), revise=run.revise)
     if run.is_first and not policy and _has_excess_in_shortage(iterate):
         raise ConvergenceError("did not converge: the solution may cover a deficit with an emergency excess")
 

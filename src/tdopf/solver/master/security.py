@@ -11,7 +11,7 @@ from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import SecurityPolicy, SecurityRows
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.contingency.screening import OutageScreener
-from tdopf.solver.interface import ConvergenceError, Operation
+from tdopf.solver.interface import ConvergenceError, MasterResult, Operation
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
@@ -24,7 +24,7 @@ from tdopf.solver.master.security_pairs import (
     compute_limit_slopes,
     select_row_pairs,
 )
-from tdopf.solver.master.security_warm_start import CarriedRows
+from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission.constraints.outages import (
     OutageLimits,
@@ -34,7 +34,7 @@ from tdopf.solver.transmission.constraints.outages import (
 )
 from tdopf.solver.transmission.constraints.security import SecurityModel
 from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, decode_voltage_monitors
-from tdopf.solver.transmission.problem import MasterPoint
+from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 from tdopf.solver.transmission.report import build_solution
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
@@ -50,11 +50,25 @@ class _Screening(NamedTuple):
 
 
 class SecurityPasses:
-    """The passes of one run. They depend only on its iterates, so a run that is repeated has the same ones."""
+    """The passes of a run depend only on its iterates, so a run that is repeated has the same ones."""
 
-    def __init__(self, task: SecurityTask, options: SecurityOptions, reserve_solve_count: int) -> None:
-        self._task, self._options, self._coarse_count = task, options, options.coarse_pass_limit
-        self._reserve_solve_count = max(reserve_solve_count - 1, 0)
+    def __init__(self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows) -> None:
+        self._task, self._options, self._carried = task, options, carried
+        self._coarse_count = self._reserve_solve_count = 0
+
+    def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
+        """Return the problem of a warm start."""
+        rows, has_reserve = self._carried.rows, self._carried.reserve_solve_count > 1
+        return problem.replace_security(SecurityModel(self._task.policy, rows, has_reserve))
+
+    def begin_run(self) -> None:
+        self._coarse_count = self._options.coarse_pass_limit
+        self._reserve_solve_count = max(self._carried.reserve_solve_count - 1, 0)
+
+    def choose_largest_weight(self, problem: MasterProblem) -> float:
+        """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
+        price = problem.cost_scale * problem.network.base_mva * self._task.policy.overload_price_per_mvah
+        return float(np.clip(self._options.scaled_overload_price / price, problem.options.scarcity_cost_weight, 1.0))
 
     def revise_rows(self, iterate: CoupledIterate) -> bool:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
@@ -65,7 +79,7 @@ class SecurityPasses:
         self._coarse_count = (self._coarse_count - 1) * is_revised
         if is_revised:
             iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
-            self._apply_screening(iterate, screening)
+            self._apply_screening(iterate, screening, self._options.coarse_barrier)
         return is_revised
 
     def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
@@ -78,7 +92,7 @@ class SecurityPasses:
                 return
             saved = iterate.save_solution()
             try:
-                self._apply_screening(iterate, screening)
+                self._apply_screening(iterate, screening, self._options.smallest_barrier)
                 complete_run(iterate, run)
             except ConvergenceError:
                 iterate.path.record_stage(SECURED, Outcome.FAILED)
@@ -87,9 +101,12 @@ class SecurityPasses:
             iterate.path.record_stage(SECURED, Outcome.CONVERGED)
             screening = _screen_iterate(iterate, self._task, may_be_final=True)
 
-    def get_carried_rows(self, iterate: CoupledIterate) -> CarriedRows:
-        security = iterate.problem.security
-        return CarriedRows(security.rows if security else NO_ROWS, self._reserve_solve_count)
+    def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
+        """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
+        security, rows = iterate.problem.security, _price_rows(iterate.point, self._task.policy)
+        carried = CarriedRows(security.rows if security else NO_ROWS, self._reserve_solve_count)
+        solution = replace(result.unpriced_solution, security_rows=rows)
+        return replace(result, unpriced_solution=solution, warm_start=attach_rows(result.warm_start, carried))
 
     def _needs_revision(self, iterate: CoupledIterate, screening: _Screening) -> bool:
         options, assessment, security = self._options, screening.assessment, iterate.problem.security
@@ -100,13 +117,13 @@ class SecurityPasses:
         tolerated_gap = options.relative_gap * abs(iterate.compute_objective())
         return assessment.unpriced_excess > options.unpriced_tolerance or assessment.gap > tolerated_gap
 
-    def _apply_screening(self, iterate: CoupledIterate, screening: _Screening) -> None:
+    def _apply_screening(self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float) -> None:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
         rows = _fit_rows(iterate, screening.point, select_row_pairs(screening.pairs, terminal_count, options))
         security = SecurityModel(self._task.policy, rows, bool(self._reserve_solve_count))
         error = screening.assessment.largest_error_pu
-        barrier = float(np.clip(options.barrier_per_error * error, *options.barrier_range))
+        barrier = float(np.clip(options.barrier_per_error * error, smallest_barrier, options.largest_barrier))
         stored = export_iterate(iterate.problem, iterate.master)
         iterate.problem = iterate.full_problem = iterate.full_problem.replace_security(security)
         iterate.problem.cost_scale = iterate.cost_scale
@@ -115,12 +132,6 @@ class SecurityPasses:
         iterate.master = master
         iterate.recenter(barrier)
         iterate.screen_limits()
-
-
-def choose_security_weight(iterate: CoupledIterate, policy: SecurityPolicy) -> float:
-    """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
-    price = iterate.nominal_cost_scale * iterate.problem.network.base_mva * policy.overload_price_per_mvah
-    return max(iterate.options.security.scaled_overload_price / price, iterate.options.scarcity_cost_weight)
 
 
 def _is_near_optimum(iterate: CoupledIterate) -> bool:
@@ -163,7 +174,7 @@ def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
     return RowState(rows.outage, rows.monitor, family.values, limit, share)
 
 
-def price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
+def _price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
     state, terminal_count = describe_rows(point, policy), len(point.formulation.terminal_bus)
     (terminal_pairs, bus_pairs), is_flow = _split_pairs(terminal_count, state), state.monitor < terminal_count
     sign = decode_voltage_monitors(terminal_count, state.monitor[~is_flow])[1]

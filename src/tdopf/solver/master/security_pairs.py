@@ -1,6 +1,6 @@
 """What a screening shows about the master's rows, and which rows follow it, as pure functions."""
 
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 import numpy as np
 
@@ -41,8 +41,8 @@ class Pairs(NamedTuple):
     def excess(self) -> FloatArray:
         return abs(self.value) - self.limit
 
-    def select_pairs(self, indices: IntegerArray | BoolArray) -> Self:
-        return type(self)(*(column[indices] for column in self))
+    def select_pairs(self, indices: IntegerArray | BoolArray) -> "Pairs":
+        return Pairs._make(column[indices] for column in self)
 
     def label_elements(self) -> tuple[IntegerArray, IntegerArray]:
         """Return the first pair of each element, and each pair's index among the elements."""

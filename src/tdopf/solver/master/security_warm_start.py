@@ -17,7 +17,7 @@ _HEADER_LENGTH = 3
 
 class CarriedRows(NamedTuple):
     rows: OutageRows = NO_ROWS
-    reserve_solve_count: int = 0  # This many further solves keep the reactive reserve.
+    reserve_solve_count: int = 0  # This many solves have the reactive reserve, counting the one that stores it.
 
 
 def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
@@ -39,7 +39,9 @@ def detach_rows(
         return warm_start, CarriedRows()
     rows = OutageRows.decode_table(stored[_HEADER_LENGTH:end].reshape(-1, TABLE_WIDTH))
     is_kept = np.isin(rows.outage, task.outages) & _find_monitors_in_service(problem.network, rows)
-    return warm_start, CarriedRows(rows.select_rows(is_kept), int(stored[1]))
+    return warm_start, CarriedRows(
+        rows.select_rows(is_kept), int(stored[1]) * (task.policy.reactive_reserve_fraction > 0)
+    )
 
 
 def _find_monitors_in_service(network: TransmissionNetwork, rows: OutageRows) -> BoolArray:

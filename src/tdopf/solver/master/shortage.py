@@ -10,6 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.shortage import ShortagePolicy
+from tdopf.solver.interface import Operation
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.master.prices import collect_multipliers
 from tdopf.solver.protocol import DevicePolicy
@@ -34,6 +35,7 @@ def has_surplus_prices(iterate: CoupledIterate) -> bool:
 def exceeds_shortage_prices(iterate: CoupledIterate, policy: ShortagePolicy) -> bool:
     """Return whether shedding or an overload would lower the cost of the converged ``iterate``."""
     problem, multipliers = iterate.problem, collect_multipliers(iterate.point, iterate.master)
+    problem = problem.replace_security(None)
     _, constraints = add_shortage_families(problem.network, policy, problem.formulation, problem.all_constraints)
     return any(
         (family.compute_values(multipliers) > iterate.cost_scale * family.price).any()
@@ -47,7 +49,9 @@ def choose_shortage_weight(iterate: CoupledIterate, policy: ShortagePolicy) -> f
     return max(iterate.options.scaled_lost_load_price / price, iterate.options.scarcity_cost_weight)
 
 
-def continue_with_shortage(iterate: CoupledIterate, policy: ShortagePolicy, policies: Sequence[DevicePolicy]) -> None:
+def continue_with_shortage(
+    iterate: CoupledIterate, policy: ShortagePolicy, policies: Sequence[DevicePolicy], operation: Operation
+) -> None:
     """Recenter the running ``iterate`` in the problem with the priced variables of ``policy``."""
     options, master = iterate.options, iterate.master
     weight = min(choose_shortage_weight(iterate, policy), iterate.weights.cost)
@@ -55,5 +59,7 @@ def continue_with_shortage(iterate: CoupledIterate, policy: ShortagePolicy, poli
     stored = export_iterate(iterate.problem, replace(master, y=ratio * master.y, z=ratio * master.z))
     problem = iterate.permit_shortage(policy)
     problem.cost_scale = weight * iterate.nominal_cost_scale
-    iterate.start(barrier, import_iterate(problem, stored, barrier), ObjectiveWeights(weight), policies)
+    iterate.start(
+        barrier, import_iterate(problem, stored, barrier), ObjectiveWeights(weight), policies, None, operation
+    )
     iterate.screen_limits()

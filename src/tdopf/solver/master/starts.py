@@ -32,12 +32,19 @@ class Starts:
     """Begins each run from what the failures before it and their diagnosis have shown."""
 
     def __init__(
-        self, iterate: CoupledIterate, warm: MasterIterate | None, diagnosis: Diagnosis, *, has_priced_limits: bool
+        self,
+        iterate: CoupledIterate,
+        warm: MasterIterate | None,
+        diagnosis: Diagnosis,
+        *,
+        has_priced_limits: bool,
+        largest_weight: float,
     ) -> None:
         self.warm, self.has_devices = warm, False
         self.failures: list[Failure] = []
         self.device_policies = [DevicePolicy.OPTIMIZE] * len(iterate.attachment.bus_index)
         self._iterate, self._diagnosis, self._has_priced_limits = iterate, diagnosis, has_priced_limits
+        self._largest_weight = largest_weight
         self._warm_problem = iterate.full_problem  # A run can change the problem, but ``warm`` has this one's rows.
 
     def __iter__(self) -> Iterator[Start]:
@@ -115,7 +122,7 @@ class Starts:
         return 1.0 if prices is None else choose_cost_weight(prices, options)
 
     def _limit_weight(self, weight: float) -> float:
-        policy = self._iterate.full_problem.shortage
+        policy, weight = self._iterate.full_problem.shortage, min(weight, self._largest_weight)
         return min(weight, choose_shortage_weight(self._iterate, policy)) if policy else weight
 
     def _has_excess_prices(self, prices: FloatArray) -> bool:

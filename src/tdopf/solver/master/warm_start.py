@@ -29,9 +29,9 @@ def encode_warm_start(problem: MasterProblem, master: MasterIterate) -> bytes:
 
 def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterate | None:
     """Return the stored iterate at the cost scale of ``problem``, or None if it is of another format or network."""
-    stored = np.frombuffer(warm_start)
-    if stored[:2].tolist() != _compute_header(problem):
+    if not is_warm_start_of(problem, warm_start):
         return None
+    stored = np.frombuffer(warm_start)
     warm = import_iterate(problem, stored[3:], problem.options.warm_barrier)
     if warm is None:
         return None
@@ -39,10 +39,13 @@ def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterat
     return replace(warm, y=ratio * warm.y, z=ratio * warm.z)
 
 
+def is_warm_start_of(problem: MasterProblem, warm_start: bytes) -> bool:
+    return bool(np.frombuffer(warm_start)[:2].tolist() == _compute_header(problem))
+
+
 def has_stored_shortage(problem: MasterProblem, warm_start: bytes) -> bool:
     """Return whether ``warm_start`` is of this network, and sheds load or overloads a branch."""
-    stored = np.frombuffer(warm_start)
-    return stored[:2].tolist() == _compute_header(problem) and has_priced_amounts(stored[3:])
+    return is_warm_start_of(problem, warm_start) and has_priced_amounts(np.frombuffer(warm_start)[3:])
 
 
 def start_feasible(

@@ -10,7 +10,8 @@ from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.transmission.constraints.family import ConstraintFamily, HessianTerms, Multipliers, NetworkState
 from tdopf.solver.transmission.formulation import Formulation
 
-FIRST_PRICED_KEY_BLOCK = 16  # These families have this and all later blocks.
+FIRST_PRICED_KEY_BLOCK = 16  # The families of a shortage have the blocks from this one on,
+FIRST_SECURITY_KEY_BLOCK = 32  # and those of ``security.py`` from this one on.
 _SMALLEST_MARGIN = 0.1  # A new variable starts as if it were worth at most 1 minus this of its price.
 
 

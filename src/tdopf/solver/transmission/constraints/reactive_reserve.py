@@ -11,7 +11,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.family import Multipliers, NetworkState, compute_side_keys
 from tdopf.solver.transmission.constraints.priced import FIRST_SECURITY_KEY_BLOCK, PricedVariables
-from tdopf.solver.transmission.formulation import Formulation, get_generator_entries
+from tdopf.solver.transmission.formulation import Formulation
 
 
 @dataclass(frozen=True)
@@ -57,7 +57,7 @@ def build_reactive_reserve(
     """The uses follow the variables of ``model``."""
     generators = network.generators
     bounds = np.column_stack([generators.q_min_mvar, generators.q_max_mvar]) / network.base_mva
-    is_free = get_generator_entries(model, model.is_free)[: len(bounds), 1]
+    is_free = model.is_free[2 * len(model.load) + 1 :: 3][: len(bounds)]
     generator = np.flatnonzero(is_free & np.isfinite(bounds).all(axis=1))
     width, sign = np.diff(bounds[generator]).ravel(), np.tile([1.0, -1.0], len(generator))
     price = np.full(len(generator), policy.reactive_reserve_price_per_mvarh * network.base_mva)

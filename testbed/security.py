@@ -1,0 +1,54 @@
+"""N-1 security of a transmission network without feeders, for tests and benchmarks of the master's rows."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.contingency import OperatingPoint
+from tdopf.model.screening import ScreeningQuery
+from tdopf.model.security import apply_post_outage_limits, select_outages
+from tdopf.model.shortage import subtract_shed_load
+from tdopf.solver.contingency.screening import OutageScreener
+
+
+class NetworkScreening:
+    """A ``SecurityTask`` that screens in this process, and counts its screenings."""
+
+    def __init__(self, network, policy):
+        self.network, self.policy, self.screening_count = network, policy, 0
+        self.outages = np.flatnonzero(np.concatenate(select_outages(network, policy)))
+
+    def create_point(self, solution):
+        network = apply_post_outage_limits(subtract_shed_load(self.network, solution.shed_mva), self.policy)
+        return OperatingPoint(network, replace(solution, shed_mva=None))
+
+    def screen_outages(self, point, query, *, may_be_final):
+        self.screening_count += 1
+        return OutageScreener(point).screen_outages(query)
+
+
+class SecurityOutcome(NamedTuple):
+    penalty: float  # $/h, of every element's largest excess.
+    unpriced_excess: float  # The largest of an element whose rows are cheaper than its excess; relative, or in pu.
+    collapse_count: int  # Of the outages without a power flow.
+
+
+def evaluate_security(network, policy, solution):
+    """Screen ``solution`` again, without the master's view of its rows."""
+    task, rows = NetworkScreening(network, policy), solution.security_rows
+    findings = task.screen_outages(task.create_point(solution), ScreeningQuery(task.outages, 0, 0), may_be_final=False)
+    flows, voltages, penalty, unpriced = findings.flows, findings.voltages, 0.0, 0.0
+    branch_price, bus_price = np.zeros(len(network.branches.from_index)), np.zeros(2 * len(network.buses.number))
+    if rows:
+        np.add.at(branch_price, rows.terminal_pairs[:, 1] >> 1, rows.terminal_price)
+        np.add.at(bus_price, 2 * rows.bus_pairs[:, 1] + (rows.bus_price > 0), abs(rows.bus_price))
+    for table, amount, row_price, price in (
+        (flows, flows.excess * flows.limit_mva, branch_price, policy.overload_price_per_mvah),
+        (voltages, voltages.excess, bus_price, policy.voltage_price_per_pu_h),
+    ):
+        worst = np.zeros(len(row_price))
+        np.maximum.at(worst, table.element, amount)
+        penalty += price * worst.sum()
+        unpriced = table.excess[row_price[table.element] < 0.99 * price].max(initial=unpriced)
+    return SecurityOutcome(penalty, unpriced, int((~findings.outages.is_converged).sum()))
