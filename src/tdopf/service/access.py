@@ -10,7 +10,6 @@ from contextvars import ContextVar
 from enum import IntEnum
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.checked_reads import confirm_reads
 from tdopf.cluster.catalog.checksums import has_valid_checksum
 from tdopf.cluster.catalog.evidence import (
     advance_counter,
@@ -63,10 +62,10 @@ class Access(IntEnum):
     ADMIN = 3
 
 
-async def reauthorize_request(*, needs_new_evidence: bool = False) -> None:
+async def reauthorize_request(*, needs_new_evidence: bool = False, has_new_evidence: bool = False) -> None:
     """Raise ``HttpError`` if the current request's token has been revoked since the request began."""
     if reauthorize := REAUTHORIZE.get(None):
-        await reauthorize(needs_new_evidence=needs_new_evidence)
+        await reauthorize(needs_new_evidence=needs_new_evidence, has_new_evidence=has_new_evidence)
 
 
 class AccessControl:
@@ -90,6 +89,7 @@ class AccessControl:
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
         self._confirmed_at = -math.inf  # The monotonic time at which the newest successful confirmation began.
         self._refreshed_at = -math.inf  # The monotonic time of the newest answer from etcd.
+        self._read_revision = 0  # Of the newest answer from etcd.
         self._confirmations: ReadBatcher[None, bool] = ReadBatcher(self._confirm_rotations, _MAX_BATCH_DELAY_SECONDS)
         self._refreshes: ReadBatcher[None, None] = ReadBatcher(self._read_rotations)
         self._time_confirmations = ReadBatcher(_confirm_time)
@@ -113,11 +113,12 @@ class AccessControl:
         await self._refreshes.read(None)
 
     async def authorize_request(
-        self, authorization: str, required: Access, *, needs_new_evidence: bool = False
+        self, authorization: str, required: Access, *, needs_new_evidence: bool = False, has_new_evidence: bool = False
     ) -> Access:
         """Return the level of the token in the ``authorization`` header, if it is at least ``required``.
 
         Only ``needs_new_evidence`` is independent of the monotonic clock, which stops while a host is suspended.
+        With ``has_new_evidence``, the caller has gathered it through ``confirm_rotations``.
         """
         scheme, _, token = authorization.partition(" ")
         if scheme.lower() != "bearer":
@@ -125,7 +126,8 @@ class AccessControl:
         token, is_outdated = token.strip(), time.monotonic() - self._confirmed_at > _PROPAGATION_SECONDS
         if self._has_replacement_record():
             raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
-        if (needs_new_evidence or is_outdated) and not await self._confirmations.read(None):
+        is_outdated |= needs_new_evidence and not has_new_evidence
+        if is_outdated and not await self._confirmations.read(None):
             raise HttpError(
                 503, "this gateway cannot check any token until it reaches a majority of etcd or of the storage nodes"
             )
@@ -147,6 +149,10 @@ class AccessControl:
                 403, f"this request needs the {required.name.lower()} token, not the {level.name.lower()} token"
             )
         return level
+
+    async def confirm_rotations(self) -> int:
+        """Gather new evidence. Return an etcd revision up to which every rotation is known; 0 without evidence."""
+        return self._read_revision if await self._confirmations.read(None) else 0
 
     def require_unchanged_tokens(self) -> list[Compare]:
         """Return the conditions that etcd has no rotation that this gateway does not know."""
@@ -222,16 +228,14 @@ class AccessControl:
         if self._has_replacement_record():
             raise EtcdUnavailableError(TOKEN_REPLACEMENT_PROBLEM)
         result = await self._etcd.transact([], gets, traffic_class=TrafficClass.READ_BATCH)
-        items = [
-            item for items in await confirm_reads(self._etcd, gets, result.reads, result.revision) for item in items
-        ]
+        items = [item for items in result.reads for item in items]
         is_new_etcd = not self._has_read_etcd or len(items) < len(self._etcd_rotations)
         if is_new_etcd or time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS:
             await self._check_for_lost_rotations(is_new_etcd)
         self._etcd_rotations = decode_rotations(items)
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
-        self._has_read_etcd = True
+        self._has_read_etcd, self._read_revision = True, result.revision
         self._adopt_rotations(self._etcd_rotations)
         self._is_replacement_pending = False
         self._confirmed_at, self._refreshed_at = max(self._confirmed_at, started_at), time.monotonic()

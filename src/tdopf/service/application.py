@@ -1,5 +1,6 @@
 """Builds the aiohttp application from the route table."""
 
+import asyncio
 import logging
 import re
 import time
@@ -32,7 +33,7 @@ from tdopf.service.handlers import (
     tables,
     tokens,
 )
-from tdopf.service.latest import get_request_freshness, resolve_latest
+from tdopf.service.latest import get_latest_revision, get_request_freshness, resolve_latest
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.preconditions import get_if_match, list_conflict_keys
 from tdopf.service.responses import create_json_response
@@ -134,14 +135,24 @@ class _Dispatcher:
         return self._gateway.priority.classify_forecast(grid) if is_forecast else WorkClass.ORDINARY
 
     async def _serve_read(self, route: Route, request: web.Request) -> web.StreamResponse:
-        """The token may be revoked while a request waits. A response that is streamed checks it for each chunk."""
+        """The token may be revoked while a request waits. A response that is streamed checks it for each chunk.
+
+        The summary of ``latest`` follows from one record. Concurrent evidence suffices if it is not older than that.
+        """
+        arguments, has_new_evidence = await route.parse_arguments(request), False
         try:
-            response = await self._call_handler(route, request, await route.parse_arguments(request))
+            if route.handler is results.get_latest and not arguments.get("wait"):
+                response, evidence_revision = await asyncio.gather(
+                    self._call_handler(route, request, arguments), self._gateway.access.confirm_rotations()
+                )
+                has_new_evidence = evidence_revision >= get_latest_revision(request)
+            else:
+                response = await self._call_handler(route, request, arguments)
         except CatalogError:  # Its message describes the present state too.
             await reauthorize_request(needs_new_evidence=True)
             raise
         if not response.prepared:
-            await reauthorize_request(needs_new_evidence=True)
+            await reauthorize_request(needs_new_evidence=True, has_new_evidence=has_new_evidence)
         return response
 
     async def _serve_write(self, route: Route, request: web.Request) -> web.StreamResponse:

@@ -11,6 +11,7 @@ from tdopf.cluster.catalog.catalog import Catalog, Latest
 RESOLVED_LATEST: ContextVar[Latest | None] = ContextVar("resolved_latest", default=None)
 
 _FRESHNESS_KEY = "tdopf.freshness"
+_REVISION_KEY = "tdopf.latest_revision"
 
 
 async def resolve_latest(catalog: Catalog, request: web.Request, grid: str) -> Latest:
@@ -23,8 +24,14 @@ def record_freshness(request: web.Request, latest: Latest) -> Freshness:
     """Make every response to ``request`` state the time and staleness of ``latest``."""
     case, reason = latest.case, latest.stale_reason
     request[_FRESHNESS_KEY] = freshness = Freshness(case.forecast_time, case.revision, reason is not None, reason)
+    request[_REVISION_KEY] = latest.revision
     return freshness
 
 
 def get_request_freshness(request: web.Request) -> Freshness | None:
     return request.get(_FRESHNESS_KEY)
+
+
+def get_latest_revision(request: web.Request) -> int:
+    """Return ``Latest.revision`` of the last ``record_freshness``."""
+    return request[_REVISION_KEY]

@@ -6,7 +6,7 @@ import pytest
 
 from tdopf.cluster.config.schema import Address, Role
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.majority import MajorityEtcdClient
+from tdopf.cluster.etcd.confirmations import ConfirmationPolicy
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, EtcdUnavailableError, Get, Put, get_prefix_end
 from testbed.cluster import find_etcd_leader, wait_until_async
 
@@ -103,12 +103,12 @@ async def test_held_lease_outlives_its_time_to_live_until_revoked(context):
 
 
 @asynccontextmanager
-async def connect_to_one_member(client_type, cluster, context):
+async def connect_to_one_member(policy, cluster, context):
     """Yield a client for which two of the three members are silent."""
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         silent_addresses = [Address(*each.getsockname()) for each in (first, second)]
         addresses = [*silent_addresses, context.etcd.endpoints.get_addresses()[0]]
-        etcd = client_type(lambda: addresses, cluster.directory.create_tls_context(server_side=False))
+        etcd = EtcdClient(lambda: addresses, cluster.directory.create_tls_context(server_side=False), policy=policy)
         try:
             yield etcd
         finally:
@@ -116,7 +116,7 @@ async def connect_to_one_member(client_type, cluster, context):
 
 
 async def test_client_that_reaches_one_member_reads_writes_and_keeps_its_lease(cluster, context):
-    async with connect_to_one_member(EtcdClient, cluster, context) as etcd:
+    async with connect_to_one_member(ConfirmationPolicy.REACHABLE_MEMBERS, cluster, context) as etcd:
         lease = await etcd.grant_lease(3, timeout=30)
         holder = asyncio.create_task(etcd.hold_lease(lease, 3))
         is_absent = Compare.create_revision("reachable", 0)
@@ -132,7 +132,7 @@ async def test_client_that_reaches_one_member_reads_writes_and_keeps_its_lease(c
 async def test_majority_client_that_reaches_one_member_neither_keeps_nor_gets_a_lease(cluster, context):
     lease = await context.etcd.grant_lease(3, timeout=60)
     await context.etcd.put("minority", b"", lease=lease, timeout=60)
-    async with connect_to_one_member(MajorityEtcdClient, cluster, context) as etcd:
+    async with connect_to_one_member(ConfirmationPolicy.MAJORITY, cluster, context) as etcd:
         await asyncio.wait_for(etcd.hold_lease(lease, 3), 30)
         with pytest.raises(EtcdUnavailableError):
             await etcd.grant_lease(3, timeout=1)

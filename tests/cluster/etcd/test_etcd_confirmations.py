@@ -22,14 +22,20 @@ class MockMember:
     has_leader: bool = True
     read_delay_seconds: float = 0.0  # For reads of ``key`` only.
     read_count: int = 0
+    write_count: int = 0
+    applied_value: str | None = None  # The answer to a serializable read, if the member lags.
 
     async def answer_request(self, request):
-        if (await request.json())["success"] == [Get("key").to_json()]:
+        body = await request.json()
+        self.write_count += any("request_range" not in each for each in (*body["success"], *body.get("failure", ())))
+        is_serializable = body["success"][0]["request_range"].get("serializable")
+        value = (is_serializable and self.applied_value) or self.value
+        if body["success"] == [Get("key").to_json()]:
             self.read_count += 1
             await asyncio.sleep(self.read_delay_seconds)
         if not self.has_leader:
             return web.json_response({"code": 14, "message": "etcdserver: no leader"})
-        item = {"key": encode_bytes("key"), "value": encode_bytes(self.value), "create_revision": 1, "mod_revision": 1}
+        item = {"key": encode_bytes("key"), "value": encode_bytes(value), "create_revision": 1, "mod_revision": 1}
         responses = [{"response_range": {"kvs": [item]}}]
         return web.json_response({"header": {"revision": "1"}, "succeeded": True, "responses": responses})
 
@@ -85,6 +91,34 @@ async def test_slow_responses_make_no_member_unreachable(etcd, members):
     members[0].value = "stale"
     members[1].read_delay_seconds = members[2].read_delay_seconds = 2.0
     assert await read_value(etcd) == "current"
+
+
+async def test_slow_reads_are_not_sent_through_the_log(etcd, members):
+    for member in members:
+        member.read_delay_seconds = 1.0
+    assert await read_value(etcd) == "current"
+    assert [member.write_count for member in members] == [0, 0, 0]
+
+
+async def test_unanimous_members_answer_without_a_linearizable_read(etcd, members):
+    for member in members:
+        member.read_delay_seconds = 3600.0
+    assert (await etcd.get("key")).value == b"current"
+
+
+@pytest.mark.parametrize("is_current_member_reachable", [True, False])
+async def test_lagging_majority_answers_no_read_from_its_applied_state(etcd, members, is_current_member_reachable):
+    members[0].applied_value = members[1].applied_value = "stale"
+    members[2].has_leader = is_current_member_reachable
+    for member in members:
+        member.read_delay_seconds = 0.3
+    assert (await etcd.get("key")).value == b"current"
+
+
+async def test_member_that_contradicts_a_majority_is_recorded(etcd, members):
+    addresses, members[0].value = etcd.endpoints.get_addresses(), "stale"
+    assert await read_value(etcd) == "current"
+    assert etcd.divergent_members == {addresses[0]}
 
 
 async def test_election_makes_no_member_unreachable(etcd, members):

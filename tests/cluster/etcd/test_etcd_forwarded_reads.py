@@ -7,7 +7,6 @@ from unittest.mock import patch
 
 import pytest
 
-from tdopf.cluster.catalog.checked_reads import read_from_majority
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.directories import get_database_path
 from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Get, Put, decode_transaction, encode_transaction
@@ -70,7 +69,7 @@ async def test_only_reachable_member_serves_no_wrong_value(etcd):
 
 async def test_catalog_confirms_an_absent_key_and_a_value_without_a_checksum(etcd):
     await etcd.get("key", timeout=60)
-    reads = await read_from_majority(etcd, [Get("absent"), Get("key")])
+    reads = (await etcd.transact([], [Get("absent"), Get("key")])).reads
     assert [[item.value for item in items] for items in reads] == [[], [SAVED_VALUE]]
 
 

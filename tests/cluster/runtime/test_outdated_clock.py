@@ -120,7 +120,7 @@ def test_latest_is_stale_if_the_peers_answer_one_second_after_a_suspension(deplo
             return call_function
 
         catalog, connection_time = GridDriver(context).catalog, time.monotonic() + 1
-        catalog.store._read_grid_item = delay_until_connected(catalog.store._read_grid_item)
+        catalog.store._read_name = delay_until_connected(catalog.store._read_name)
         measure_time = delay_until_connected(clock_exchange.measure_current_time)
         with patch.object(clock_exchange, "measure_current_time", measure_time):
             return (await catalog.get_latest(case.grid)).stale_reason

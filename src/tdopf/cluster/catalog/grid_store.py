@@ -13,15 +13,8 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import CaseArchive
-from tdopf.cluster.catalog.checked_reads import (
-    confirm_reads,
-    read_checked_key,
-    read_checked_prefix,
-    read_checked_range,
-    read_from_majority,
-    require_intact,
-)
-from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum, is_damaged
+from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_prefix, read_checked_range
+from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.deadlines import PUBLICATION_RETRY_SECONDS, DeadlineTracker, is_late_in_peer_time
 from tdopf.cluster.catalog.errors import (
     DamagedRecordError,
@@ -55,7 +48,6 @@ from tdopf.cluster.catalog.transitions import (
     record_finish_bound,
     remove_retention,
 )
-from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import (
     Compare,
@@ -149,9 +141,6 @@ class GridStore:
         self._collection_revision = 0  # Of ``keys.COLLECTION_START``, when it was last read.
         self._collection_read_time = -math.inf  # When that revision was first read.
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
-        self._majority_reads = ReadBatcher[str, list[KeyValue]](
-            lambda names: read_from_majority(etcd, list(map(Get, names)), traffic_class=TrafficClass.READ_BATCH)
-        )
 
     async def read_grid(
         self, grid: GridId | str, *, check_mark: bool = True, refresh_time: bool = False
@@ -164,8 +153,11 @@ class GridStore:
         while True:
             marks = await self.get_marks()
             read_started = time.monotonic()
-            item, tombstone = await self._read_grid_item(name)
-            if refresh_time:  # After the read, which has shown that a majority is reachable.
+            read = self._read_name(name)
+            # A request needs the time of its arrival. A leader's commit must see a suspension during the read too.
+            is_request = refresh_time and isinstance(grid, str)
+            item, tombstone = await (CLUSTER_CLOCK.refresh_time_during(read) if is_request else read)
+            if refresh_time and not is_request:
                 await CLUSTER_CLOCK.refresh_time()
             await CLUSTER_CLOCK.confirm_time_after_jump()
             record = self._observe_grid(item, read_started) if item else None
@@ -188,7 +180,7 @@ class GridStore:
 
     async def check_exists(self, grid: GridId) -> None:
         """Raise ``GridDeletedError``, or confirm that every key that was read since ``grid`` was known is its own."""
-        item, _ = await self._read_grid_item(grid.name)
+        item = await self._etcd.get(keys.GRIDS + grid.name)
         _check_identity(grid, decode_grid(item) if item else None)
 
     async def read_all_grids(self) -> list[GridRecord]:
@@ -208,8 +200,7 @@ class GridStore:
             raise
         if CLUSTER_CLOCK.get_time() < self._marks_expiry_time:
             self._marks_expiry_time = renewed_expiry_time
-        [items] = await confirm_reads(self._etcd, [request], [result.items], result.revision)
-        for item in items:
+        for item in result.items:
             grids[name := item.key.removeprefix(keys.GRIDS)] = None
             with suppress(DamagedRecordError):
                 grids[name] = self._observe_grid(item, read_started)
@@ -224,8 +215,6 @@ class GridStore:
         key = keys.format_case_key(grid.name, case_id)
         item = await read_checked_key(self._etcd, key)
         case = json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid.name, key)
-        if case is None and (item := await self._read_majority_item(key)):  # No checksum covers a key's absence.
-            case = json.decode(item.value, type=CaseRecord)
         await self.check_exists(grid)
         return case
 
@@ -317,7 +306,7 @@ class GridStore:
 
     async def create_grid(self, name: str, model: ModelVersion) -> None:
         """Create an empty grid, unless another one takes ``name`` first."""
-        while not (await self._read_grid_item(name))[0]:
+        while not await self._etcd.get(keys.GRIDS + name):
             unused = await self.find_unused_id(name, continues_lost_grid=True)
             record = await self.record_metadata_loss(
                 GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation, created_at=model.created_at)
@@ -429,7 +418,7 @@ class GridStore:
     async def advance_deletion_marks(self, deleted_name: str | None = None) -> None:
         """Raise each stored mark that is behind its name's tombstone, but never above an existing grid of that name.
 
-        A tombstone has no checksum and a mark never decreases, so one member's copy only selects the names to read.
+        A mark never decreases, so the list of tombstones only selects the names to read with their grids.
         """
         stored, marks = await self.get_marks(), {}
         for item in (await self._etcd.get_prefix(keys.TOMBSTONES)).items:
@@ -494,21 +483,9 @@ class GridStore:
         )
         return [None] * len(requests)
 
-    async def _read_name(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
-        """Return the grid record and the tombstone of ``name``, as a majority has them at one revision."""
-        grids, tombstones = await read_from_majority(self._etcd, [Get(keys.GRIDS + name), Get(keys.TOMBSTONES + name)])
-        return next(iter(grids), None), next(iter(tombstones), None)
-
-    async def _read_grid_item(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
-        """Return the grid record of ``name`` and, if a majority confirms that there is none, its tombstone."""
-        key = keys.GRIDS + name
-        if (item := await self._etcd.get(key)) and item.key == key and has_valid_checksum(item):
-            return item, None
-        grids, tombstones = await asyncio.gather(*map(self._majority_reads.read, (key, keys.TOMBSTONES + name)))
-        return (grids[0], None) if grids else (None, next(iter(tombstones), None))
-
-    async def _read_majority_item(self, key: str) -> KeyValue | None:
-        return next(iter(require_intact(await self._majority_reads.read(key))), None)
+    async def _read_name(self, name: str) -> list[KeyValue | None]:
+        """Return the grid record and the tombstone of ``name``, at one revision."""
+        return await self._etcd.get_keys(keys.GRIDS + name, keys.TOMBSTONES + name)
 
     async def _delete_keys(
         self, name: str, grid: KeyValue | None, tombstone: KeyValue | None, next_incarnation: int

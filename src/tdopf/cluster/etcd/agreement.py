@@ -19,6 +19,20 @@ def find_agreeing_members(responses: Responses) -> list[Address]:
     return max(groups, key=len, default=[])
 
 
+def find_divergent_members(responses: Responses, *, is_pinned: bool) -> list[Address]:
+    """Return the members that contradict the largest group at one revision. ``is_pinned`` if the read named that."""
+    agreed = {address: responses[address] for address in find_agreeing_members(responses)}
+    revisions = list_revisions(agreed)
+    return [
+        address
+        for address, response in responses.items()
+        if address not in agreed
+        and not isinstance(response, EtcdError)
+        and revisions
+        and (is_pinned or decode_revision(response) in revisions)
+    ]
+
+
 def list_revisions(responses: Responses) -> set[int]:
     return {decode_revision(response) for response in responses.values() if not isinstance(response, EtcdError)}
 

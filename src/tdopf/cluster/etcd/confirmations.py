@@ -13,7 +13,7 @@ from tdopf.cluster.transport.tasks import BackgroundTasks
 
 _PROBE_INTERVAL_SECONDS = 0.25
 _PROBE_TIMEOUT_SECONDS = 2.0
-_PROBE_BODY = encode_transaction([], [Get("etcd/absent")], [])
+PROBE_BODY = encode_transaction([], [Get("etcd/absent")], [])
 _FAILED_PROBE_LIMIT = 4
 
 
@@ -28,7 +28,7 @@ class Confirmations:
 
     def __init__(self, endpoints: EtcdEndpoints, policy: ConfirmationPolicy) -> None:
         self._endpoints = endpoints
-        self._policy = policy
+        self.policy = policy
         self._tasks = BackgroundTasks()
         self._probing: asyncio.Future[None] | None = None
         self._probes: dict[Address, asyncio.Future[None]] = {}
@@ -37,7 +37,7 @@ class Confirmations:
 
     def count_required(self, responders: Collection[Address] = ()) -> int:
         """Return how many members must agree. Each of ``responders`` has answered the request, and so is reachable."""
-        if self._policy is ConfirmationPolicy.ONE_MEMBER:
+        if self.policy is ConfirmationPolicy.ONE_MEMBER:
             return 1
         addresses = self._endpoints.get_addresses()
         reachable_count = sum(
@@ -50,7 +50,7 @@ class Confirmations:
 
     def start_probing(self) -> None:
         """Probe all members in the background, until a majority answers in one round."""
-        if self._policy is ConfirmationPolicy.REACHABLE_MEMBERS and (self._probing is None or self._probing.done()):
+        if self.policy is ConfirmationPolicy.REACHABLE_MEMBERS and (self._probing is None or self._probing.done()):
             self._probing = self._tasks.start(self._probe_until_majority())
 
     async def close(self) -> None:
@@ -61,7 +61,7 @@ class Confirmations:
 
     async def _probe_member(self, address: Address) -> None:
         async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
-            await self._endpoints.post_to_member(address, "kv/txn", _PROBE_BODY)
+            await self._endpoints.post_to_member(address, "kv/txn", PROBE_BODY)
 
     async def _probe_until_majority(self) -> None:
         while True:

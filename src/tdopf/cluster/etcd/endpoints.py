@@ -189,6 +189,20 @@ class EtcdEndpoints:
             for attempt in running:
                 _abandon_attempt(attempt)
 
+    async def fetch_from_all(self, request: AdmittedRequest, body: Json) -> dict[Address, Json]:
+        """Send a serializable read to every member. Return no response if one fails, or has no capacity for it."""
+        addresses, data = self.get_addresses(), msgspec.json.encode(body)
+        if not all(map(request.queue.has_capacity, addresses)):
+            return {}
+        attempts = [self._start_counted_attempt(each, request.path, data, request.queue, False) for each in addresses]
+        try:
+            return dict(zip(addresses, await asyncio.gather(*map(asyncio.shield, attempts)), strict=True))
+        except EtcdError:
+            return {}
+        finally:
+            for attempt in attempts:
+                _abandon_attempt(attempt)
+
     async def stream_from_member(self, address: Address, path: str, body: Json) -> AsyncGenerator[Json, None]:
         """Yield the messages of a streaming call, one per line of the response."""
         with _translate_connection_errors(address):
@@ -210,21 +224,24 @@ class EtcdEndpoints:
         await self._session.close()
 
     def _start_counted_attempt(
-        self, address: Address, path: str, data: bytes, queue: RequestQueue
+        self, address: Address, path: str, data: bytes, queue: RequestQueue, needs_quorum: bool = True
     ) -> asyncio.Future[Json]:
-        attempt = self._start_attempt(address, path, data)
+        attempt = self._start_attempt(address, path, data, needs_quorum)
         queue.attempt_counts[address] += 1
         attempt.add_done_callback(lambda _: queue.attempt_counts.subtract([address]))
         return attempt
 
-    def _start_attempt(self, address: Address, path: str, data: bytes) -> asyncio.Future[Json]:
+    def _start_attempt(
+        self, address: Address, path: str, data: bytes, needs_quorum: bool = True
+    ) -> asyncio.Future[Json]:
         async def send_request() -> Json:
             with _translate_connection_errors(address):
                 async with self._session.post(f"https://{address}/v3/{path}", data=data) as response:
                     result = _decode_response(address, await response.read())
-            self.response_times[address] = time.monotonic()
-            if path == "kv/txn":
-                self.transaction_times[address] = self.response_times[address]
+            if needs_quorum:  # Only such a response shows that the member serves.
+                self.response_times[address] = time.monotonic()
+                if path == "kv/txn":
+                    self.transaction_times[address] = self.response_times[address]
             return result
 
         return self._attempts.start(send_request(), log_failure=False)

@@ -4,17 +4,17 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.etcd.admission import TrafficClass
-from tdopf.cluster.etcd.agreement import Responses, find_agreeing_members, list_revisions
-from tdopf.cluster.etcd.confirmations import Confirmations
+from tdopf.cluster.etcd.agreement import Responses, find_agreeing_members, find_divergent_members, list_revisions
+from tdopf.cluster.etcd.confirmations import ConfirmationPolicy, Confirmations
 from tdopf.cluster.etcd.endpoints import AdmittedRequest, EtcdEndpoints
 from tdopf.cluster.etcd.messages import (
     Compare,
     Delete,
     EtcdError,
-    EtcdOverloadedError,
     EtcdUnavailableError,
     Get,
     Operation,
@@ -25,16 +25,15 @@ from tdopf.cluster.etcd.messages import (
     decode_transaction,
     encode_transaction,
 )
+from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 
 logger = logging.getLogger(__name__)
 
 READ_HEDGE_SECONDS = 0.1
 WRITE_HEDGE_SECONDS = 0.3
-
-# A new etcd 3.4 leader drops read-index requests until its first commit, which blocks every linearizable read of the
-# requesting member for 6 s. Reads then go through the Raft log instead, as any transaction that contains a write does.
-_READ_INDEX_TIMEOUT_SECONDS = 0.7
-_READ_INDEX_STALL_SECONDS = 7.0
+# Within one site, a majority answers sooner. See journal/one-read-path.md.
+_DISTANT_READ_SECONDS = 0.03
+_MAJORITY_RETRY_SECONDS = 1.0  # A majority goes first this often, since only one member may be distant or slow.
 NO_OP_WRITE = Delete("etcd/absent")
 
 # Repeats a read on the host of the member at the address. None means that the member's own answer applies.
@@ -54,7 +53,9 @@ class TransactionSender:
         self._forward_read = forward_read
         self._endpoints = endpoints
         self._confirmations = confirmations
-        self._read_index_retry_time = 0.0
+        self._unanimous_read_seconds = 0.0  # Of the last ``_read_from_all``; 0 if it gave no answer.
+        self._majority_retry_time = 0.0
+        self.divergent_members: set[Address] = set()  # Each has answered a read differently from a majority.
 
     async def send_read(
         self,
@@ -64,20 +65,40 @@ class TransactionSender:
         timeout: float,
         traffic_class: TrafficClass,
     ) -> TransactionResult:
-        if time.monotonic() >= self._read_index_retry_time:
-            read_timeout = min(timeout / 2, _READ_INDEX_TIMEOUT_SECONDS)
+        async with self._endpoints.admit_request("kv/txn", READ_HEDGE_SECONDS, timeout, traffic_class) as request:
+            read_from_majority = partial(self._read_from_majority, request, comparisons, success, failure)
+            # Batching bounds the rate of the further requests. ONE_MEMBER is for clients of some members only.
+            is_batch = traffic_class is TrafficClass.READ_BATCH and not comparisons
+            if not is_batch or self._confirmations.policy is ConfirmationPolicy.ONE_MEMBER:
+                return await read_from_majority()
+            read_from_all = partial(self._read_from_all, request, _select_gets(success))
+            attempts, delay_seconds = [read_from_majority, read_from_all], _DISTANT_READ_SECONDS
+            if self._unanimous_read_seconds > _DISTANT_READ_SECONDS and time.monotonic() < self._majority_retry_time:
+                attempts, delay_seconds = attempts[::-1], min(2 * self._unanimous_read_seconds, WRITE_HEDGE_SECONDS)
+            else:
+                self._unanimous_read_seconds = 0.0
+                self._majority_retry_time = time.monotonic() + _MAJORITY_RETRY_SECONDS
             try:
-                async with self._endpoints.admit_request(
-                    "kv/txn", READ_HEDGE_SECONDS, read_timeout, traffic_class
-                ) as request:
-                    return await self._read_from_majority(request, comparisons, success, failure)
-            except EtcdOverloadedError:
-                raise
-            except EtcdUnavailableError:
-                self._read_index_retry_time = time.monotonic() + _READ_INDEX_STALL_SECONDS
-                timeout -= read_timeout
-        async with self._endpoints.admit_request("kv/txn", WRITE_HEDGE_SECONDS, timeout, traffic_class) as request:
-            return await self._read_from_majority(request, comparisons, success, [*failure, NO_OP_WRITE])
+                return await run_hedged(attempts, delay_seconds, (EtcdUnavailableError,))
+            except AttemptsFailedError as error:
+                raise EtcdUnavailableError(str(error)) from error
+
+    async def _read_from_all(self, request: AdmittedRequest, gets: Sequence[Get]) -> TransactionResult:
+        """Return what the members have applied, if all of them agree.
+
+        That answer is linearizable, because some member has applied each write that a client has seen. It takes one
+        round trip, where a follower's linearizable answer takes three to five.
+        """
+        operations = [{"request_range": get.to_json()["request_range"] | {"serializable": True}} for get in gets]
+        start_time, seconds = time.monotonic(), 0.0
+        try:
+            responses = await self._endpoints.fetch_from_all(request, {"success": operations})
+            if len(find_agreeing_members(responses)) < len(self._endpoints.get_addresses()):
+                raise EtcdUnavailableError("the etcd members have not all applied the same values")
+            seconds = time.monotonic() - start_time
+        finally:
+            self._unanimous_read_seconds = seconds
+        return decode_transaction(next(iter(responses.values())), max(list_revisions(responses)))
 
     async def _read_from_majority(
         self,
@@ -111,6 +132,8 @@ class TransactionSender:
             agreed = {address: responses[address] for address in find_agreeing_members(responses)}
             if len(agreed) >= (majority := count_required(responses)):
                 self._endpoints.prefer_members(agreed)
+                is_pinned = not comparisons and all(get.revision for get in _select_gets(gets))
+                self.divergent_members.update(find_divergent_members(responses, is_pinned=is_pinned))
                 if not isinstance(response := next(iter(agreed.values())), EtcdError):
                     is_minority = len(agreed) < compute_majority(member_count)
                     if is_minority and self._forward_read:

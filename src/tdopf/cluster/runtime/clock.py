@@ -4,16 +4,19 @@ Each supervisor compares the clocks of all hosts. Its gateways and coordinators 
 advance it with the host's monotonic clock, so reading the time never blocks.
 """
 
+import asyncio
 import math
 import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from tdopf.cluster.config.schema import compute_majority
+
+T = TypeVar("T")
 
 # A clock that is further than this from cluster time is wrong; bounds that are further apart are no agreement.
 CLOCK_TOLERANCE_SECONDS = 2.0
@@ -147,7 +150,7 @@ class ClusterClock:
     def __init__(self) -> None:
         self.state: ClockState | None = None
         self.confirm_state: Callable[[], Awaitable[None]] | None = None  # Set while ``state`` is kept current.
-        self.refresh_state: Callable[[], Awaitable[None]] | None = None  # Likewise.
+        self.refresh_state: Callable[[], Awaitable[bool]] | None = None  # Likewise. True if a majority answered.
         self._wall_offset = math.inf  # Of this host's wall clock from its monotonic clock, when last read.
         self._wall_jump_time = -math.inf  # Monotonic.
         self._get_first_seen_time = lru_cache(maxsize=4096)(lambda _timestamp: time.monotonic())
@@ -171,6 +174,18 @@ class ClusterClock:
         """Call ``confirm_time`` if the hosts that answer are ahead, as after a suspension that stopped both clocks."""
         if self.refresh_state:
             await self.refresh_state()
+
+    async def refresh_time_during(self, read: Awaitable[T]) -> T:
+        """Return the result of ``read``, with a concurrent ``refresh_time``.
+
+        One that reached no majority is repeated afterwards, because ``read`` has then shown that one is reachable.
+        """
+        if self.refresh_state is None:
+            return await read
+        result, has_majority = await asyncio.gather(read, self.refresh_state())
+        if not has_majority:
+            await self.refresh_time()
+        return result
 
     async def confirm_time_after_jump(self) -> None:
         """Call ``confirm_time`` if ``is_outdated``. Otherwise this sends no request."""

@@ -128,7 +128,7 @@ async def fetch_clock_state(context: ClusterContext) -> None:
 
 async def follow_clock_state(context: ClusterContext) -> None:
     CLUSTER_CLOCK.confirm_state = partial(_confirm_clock_state, context)
-    refreshes = ReadBatcher[None, None](lambda _: _refresh_clock_state(context))
+    refreshes = ReadBatcher[None, bool](lambda _: _refresh_clock_state(context))
     CLUSTER_CLOCK.refresh_state = partial(refreshes.read, None)
     try:
         while True:
@@ -181,7 +181,7 @@ def _request_member_clocks(context: ClusterContext) -> list[asyncio.Future[Clock
     return [context.rpc.call(host.address, READ_CLOCKS, None, timeout=2 * _TIMEOUT_SECONDS) for host in hosts]
 
 
-async def _refresh_clock_state(context: ClusterContext) -> list[None]:
+async def _refresh_clock_state(context: ClusterContext) -> list[bool]:
     """Reads need no supervisor, so this process keeps its time unless a majority of them answers."""
     current_time = math.inf
     with suppress(TimeoutError):
@@ -189,7 +189,7 @@ async def _refresh_clock_state(context: ClusterContext) -> list[None]:
             current_time = await measure_current_time(context)
     if CLUSTER_CLOCK.get_time() + CLOCK_TOLERANCE_SECONDS < current_time < math.inf:
         await _confirm_clock_state(context)
-    return [None]
+    return [current_time < math.inf]
 
 
 async def _confirm_clock_state(context: ClusterContext) -> None:
