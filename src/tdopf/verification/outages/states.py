@@ -1,0 +1,201 @@
+"""Checks that the states of a screening are power flows, where they are computed, and lists their excesses."""
+
+import hashlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, fields, is_dataclass
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.contingency import OperatingPoint
+from tdopf.model.result import Columns
+from tdopf.model.screening import OutageStates, ScreeningQuery
+from tdopf.model.security import OVERLOAD_THRESHOLD, SHORTAGE_THRESHOLD_MW, VOLTAGE_THRESHOLD_PU
+from tdopf.verification.outages.equations import ERROR_TOLERANCES_PU, FLOW, Network, Thresholds, evaluate_state
+from tdopf.verification.outages.islands import find_survivors, search_network
+from tdopf.verification.outages.sources import MIN_HEADROOM_MW, list_sources, list_units
+
+_THRESHOLDS = Thresholds(OVERLOAD_THRESHOLD, VOLTAGE_THRESHOLD_PU, SHORTAGE_THRESHOLD_MW, MIN_HEADROOM_MW)
+_NO_OUTAGE = -1
+_COLUMN_COUNT = 5
+
+
+@dataclass(frozen=True, slots=True)
+class StateFindings:
+    """The verifier's own values at the states that it has received."""
+
+    point_digests: tuple[str, ...]  # The distinct ones of the operating points at which the states were checked.
+    outage: IntegerArray  # Per state, ascending.
+    errors_pu: FloatArray  # [state, entry of ERROR_NAMES]
+    losses: FloatArray  # [state, (buses, MW of load, MW of generation)]
+    # Of the states that are power flows: each limit that is watched, or exceeded by more than its threshold.
+    limit_outage: IntegerArray
+    limits: FloatArray  # [row, (kind, index of the branch, bus or island, value, bound, value before the outage)]
+
+    @property
+    def is_power_flow(self) -> BoolArray:
+        return np.all(self.errors_pu <= ERROR_TOLERANCES_PU, axis=1)
+
+
+def merge_state_findings(parts: Sequence[StateFindings]) -> StateFindings:
+    """The result does not depend on how the states were divided into ``parts``, of which there is at least one."""
+    columns: Columns = {
+        field.name: np.concatenate([getattr(part, field.name) for part in parts]) for field in fields(StateFindings)[1:]
+    }
+    states, rows = (np.argsort(columns[name], kind="stable") for name in ("outage", "limit_outage"))
+    return StateFindings(
+        tuple(sorted({digest for part in parts for digest in part.point_digests})),
+        **{name: values[rows if name.startswith("limit") else states] for name, values in columns.items()},
+    )
+
+
+def compute_point_digest(point: OperatingPoint) -> str:
+    """Return the SHA-256 of the network and of the setpoints, which excludes the prices."""
+    solution, digest = point.solution, hashlib.sha256()
+    outputs = solution.generator_p_mw, solution.generator_q_mvar, solution.dc_line_power
+    for data in _list_leaves((point.network, solution.voltage_pu, solution.angle_deg, *outputs)):
+        digest.update(data)
+    return digest.hexdigest()
+
+
+def _list_leaves(value: object) -> Iterator[bytes]:
+    if is_dataclass(value):
+        value = tuple(getattr(value, field.name) for field in fields(value))
+    if isinstance(value, tuple | dict):
+        for item in value.items() if isinstance(value, dict) else value:
+            yield from _list_leaves(item)
+    else:
+        yield repr(value).encode() if value is None or isinstance(value, str) else np.asarray(value).tobytes()
+
+
+class OutageVerifier:
+    """The equations of one operating point after any outage. Its limits are those of ``point.network``."""
+
+    def __init__(self, point: OperatingPoint) -> None:
+        self.point, self.point_digest = point, compute_point_digest(point)
+        self._sources, self._units = list_sources(point), list_units(point.network.generators)
+        self._forest = search_network(point.network)
+        self._network = _build_network(point, self._forest.island, self._sources.bus[self._sources.in_service])
+        self._branch_count, self._bus_count = len(self._network.ends), len(self._network.island)
+        in_service, is_watched = (
+            self._network.in_service,
+            np.arange(self._branch_count + self._bus_count) < self._branch_count,
+        )
+        voltage = in_service * point.solution.voltage_pu * np.exp(1j * np.radians(point.solution.angle_deg))
+        rows, self.intact_errors_pu = self._evaluate_state(
+            _NO_OUTAGE, voltage, in_service, self._sources.in_service, is_watched
+        )
+        flows = rows[rows[:, 0] == FLOW]
+        self._network.base_flow_mva[flows[:, 1].astype(int)] = flows[:, 2]
+
+    def start_check(self, query: ScreeningQuery) -> "StateCheck":
+        return StateCheck(self, query)
+
+    def evaluate_states(self, states: OutageStates, watched_pairs: IntegerArray) -> StateFindings:
+        """``watched_pairs`` is [pair, (outage, branch or the count of branches plus a bus)], sorted by outage."""
+        outages = states.outage.astype(np.int64)
+        is_energised, is_running = find_survivors(self._forest, self._sources, self._network.in_service, outages)
+        starts, stops = (np.searchsorted(watched_pairs[:, 0], outages, side).tolist() for side in ("left", "right"))
+        errors_pu, limits = np.empty((len(outages), len(ERROR_TOLERANCES_PU))), [np.empty((0, _COLUMN_COUNT))]
+        for index, outage in enumerate(outages.tolist()):
+            is_watched = np.zeros(self._branch_count + self._bus_count, bool)
+            is_watched[watched_pairs[starts[index] : stops[index], 1]] = True
+            state = states.voltage_pu[index], is_energised[index], is_running[index]
+            rows, errors_pu[index] = self._evaluate_state(outage, *state, is_watched)
+            limits.append(rows if (errors_pu[index] <= ERROR_TOLERANCES_PU).all() else rows[:0])
+        losses = self._sum_losses(outages, is_energised, is_running)
+        limit_outage = outages.repeat([len(rows) for rows in limits[1:]])
+        return StateFindings((self.point_digest,), outages, errors_pu, losses, limit_outage, np.concatenate(limits))
+
+    def compute_losses(self, outages: IntegerArray) -> FloatArray:
+        """Return ``StateFindings.losses``, which need no state."""
+        return self._sum_losses(
+            outages, *find_survivors(self._forest, self._sources, self._network.in_service, outages)
+        )
+
+    def _evaluate_state(
+        self, outage: int, voltage: ComplexArray, is_energised: BoolArray, is_running: BoolArray, is_watched: BoolArray
+    ) -> tuple[FloatArray, FloatArray]:
+        rows, model = (
+            np.empty((self._branch_count + 3 * self._bus_count, _COLUMN_COUNT)),
+            (self._network, self._sources, self._units),
+        )
+        if voltage.shape != is_energised.shape:
+            raise ValueError(f"a state has the shape {voltage.shape}; expected {is_energised.shape}")
+        row_count, errors_pu = evaluate_state(
+            *model,
+            _THRESHOLDS,
+            outage,
+            np.ascontiguousarray(voltage, complex),
+            is_energised,
+            is_running,
+            is_watched,
+            rows,
+        )
+        return rows[:row_count].copy(), errors_pu
+
+    def _sum_losses(self, outages: IntegerArray, is_energised: BoolArray, is_running: BoolArray) -> FloatArray:
+        """An import at a boundary point is generation, an export is no load, and a generator that consumes is load."""
+        network, sources, buses = self._network, self._sources, self.point.network.buses
+        state, bus = np.nonzero(network.in_service > is_energised)
+        is_internal = np.zeros(len(bus), bool) if buses.is_internal is None else buses.is_internal[bus]
+        losses, load_mw = np.zeros((len(outages), 3)), buses.load_mw[bus]
+        columns = np.ones(len(bus)), load_mw * ~is_internal, np.maximum(-load_mw, 0) * is_internal
+        np.add.at(losses, state, np.column_stack(columns))
+        state, source = np.nonzero((sources.in_service & (sources.partner == np.arange(len(sources.bus)))) > is_running)
+        np.add.at(losses, (state, np.where(sources.p_mw[source] < 0, 1, 2)), np.abs(sources.p_mw[source]))
+        (state,) = np.nonzero(outages < self._branch_count)
+        is_end_energised = is_energised[state[:, None], network.ends[outages[state]]]
+        losses[state, 1] += (network.branch_load_mva[outages[state]].real * is_end_energised).sum(axis=1)
+        return losses
+
+
+class StateCheck:
+    """Collects the findings of one query's states."""
+
+    def __init__(self, verifier: OutageVerifier, query: ScreeningQuery) -> None:
+        network = verifier.point.network
+        branches = query.watched_terminals >> np.array([0, 1])
+        pairs = np.concatenate([branches, query.watched_buses + np.array([0, len(network.branches.in_service)])])
+        self._verifier, self._watched_pairs = verifier, pairs[np.argsort(pairs[:, 0])]
+        no_states = OutageStates(np.empty(0, np.int64), np.empty((0, len(network.buses.number)), complex))
+        self._parts = [verifier.evaluate_states(no_states, self._watched_pairs)]
+
+    def check_states(self, states: OutageStates) -> None:
+        self._parts.append(self._verifier.evaluate_states(states, self._watched_pairs))
+
+    def get_result(self) -> StateFindings:
+        return merge_state_findings(self._parts)
+
+
+def _build_network(point: OperatingPoint, island: IntegerArray, source_buses: IntegerArray) -> Network:
+    """A branch is an ideal transformer at its from end, then a pi section."""
+    buses, branches, base_mva = point.network.buses, point.network.branches, point.network.base_mva
+    active, count = branches.in_service, len(branches.in_service)
+    series = 1 / (branches.resistance_pu[active] + 1j * branches.reactance_pu[active])
+    ratio = branches.tap_ratio[active] * np.exp(1j * np.radians(branches.shift_deg[active]))
+    own, admittance = series + 0.5j * branches.charging_pu[active], np.zeros((count, 4), complex)
+    admittance[active] = np.column_stack([own / np.abs(ratio) ** 2, -series / ratio.conj(), -series / ratio, own])
+    if branches.end_shunt_pu is not None:
+        admittance[active, ::3] += branches.end_shunt_pu[active]
+    currents = np.full((count, 2), np.inf) if branches.max_mva_per_pu is None else branches.max_mva_per_pu
+
+    def fill_ends(values: ComplexArray | None) -> ComplexArray:
+        return np.zeros((count, 2), complex) if values is None else np.array(values, complex, order="C")
+
+    return Network(
+        base_mva=float(base_mva),
+        ends=np.column_stack([branches.from_index, branches.to_index]).astype(np.int32, order="C"),
+        admittance=base_mva * admittance.reshape(count, 2, 2),
+        limit_mva=np.ascontiguousarray(np.column_stack([branches.rating_mva, currents])),
+        base_flow_mva=np.zeros(count),
+        branch_load_mva=fill_ends(branches.bus_load_mva),
+        branch_shunt_mva=fill_ends(branches.bus_shunt_mva).conj(),
+        in_service=buses.in_service.copy(),
+        island=island,
+        load_mva=buses.load_mw + 1j * buses.load_mvar,
+        shunt_mva=buses.shunt_mw - 1j * buses.shunt_mvar,
+        setpoint_pu=point.solution.voltage_pu.copy(),
+        voltage_limit_pu=np.column_stack([buses.voltage_min_pu, buses.voltage_max_pu]),
+        source_buses=np.unique(source_buses),
+    )
