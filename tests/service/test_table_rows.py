@@ -3,7 +3,7 @@
 import pytest
 
 from tdopf.api.errors import InvalidRequestError, NotFoundError
-from tdopf.model.result_tables import RESULT_TABLES, TABLES_BY_NAME
+from tdopf.model.result_tables import RESULT_TABLES, SECURITY_TABLES, TABLES_BY_NAME
 from testbed.service import publish_forecast, run_tdopf, write_grid
 
 
@@ -17,7 +17,8 @@ def result(client, tmp_path_factory):
 
 def test_rows_and_columns_are_those_of_the_files(result):
     names = [table.name for table in result.info.tables]
-    assert names == [table.name for table in RESULT_TABLES if table.name not in ("dc_lines", "violations")]
+    absent = ("dc_lines", "violations", *(table.name for table in SECURITY_TABLES))
+    assert names == [table.name for table in RESULT_TABLES if table.name not in absent]
     for name in names:
         frame, table = result.read_table(name), result.list_rows(name, limit=3)
         declared = [column.name for column in TABLES_BY_NAME[name].columns]

@@ -27,6 +27,8 @@ from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecas
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
+from tdopf.results.screening import SerialScreeningPool
+from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
@@ -94,6 +96,10 @@ def verify_result(
         feeder_digests.append(feeder_digest)
         del tables_by_feeder[check.feeder]
     transmission_check = verify_transmission(header, network, transmission)
+    if (policy := header.settings.security) and transmission_check.solution and not transmission_check.violations:
+        screening = CaseScreening(header, forecast, policy, SerialScreeningPool())
+        security = screening.verify_tables(transmission_check.solution, transmission)
+        transmission_check = security.add_to_check(transmission_check)
     expected_limits[""] = transmission_check.binding_limits
     report = verify_grid(
         header,

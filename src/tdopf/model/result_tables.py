@@ -184,6 +184,53 @@ SHEDDING = ResultTable(
     is_sparse=True,
     comparison_rank=0,
 )
+_OUTAGE = ResultColumn("outage", bytes, "", "The lost element: branch.ROW or gen.ROW.")
+_OUTAGE_LIMIT_COLUMNS = (
+    _OUTAGE,
+    *_LIMIT_COLUMNS[:2],
+    ResultColumn("value", float, "", "The quantity's value after the outage, in the row's unit."),
+    ResultColumn("bound", float, "", "The limit after an outage, in the row's unit."),
+    _LIMIT_COLUMNS[-1],
+    ResultColumn("base_value", float, "", "The quantity's value before the outage."),
+)
+
+
+def _declare_security_table(name: str, description: str, *columns: ResultColumn) -> ResultTable:
+    key = tuple(column.name for column in columns if column.name in ("outage", "element", "limit"))
+    return ResultTable(
+        name,
+        description,
+        Origin.SOLUTION,
+        columns,
+        key=key,
+        condition="The grid has [security].",
+        is_in_grid=lambda header: header.settings.security is not None,
+    )
+
+
+SECURITY_OUTAGES = _declare_security_table(
+    "security_outages",
+    "Every selected outage: first those without a power flow, then by lost load.",
+    _OUTAGE,
+    ResultColumn("status", bytes, "", "solved, islanding or not_converged."),
+    ResultColumn("lost_bus_count", int, "", "The buses that it de-energises."),
+    ResultColumn("lost_load_mw", float, "MW", "The load that it disconnects."),
+    ResultColumn("lost_generation_mw", float, "MW", "The generation that it disconnects."),
+    ResultColumn("violation_count", int, "", "Its rows in security_violations."),
+)
+SECURITY_VIOLATIONS = _declare_security_table(
+    "security_violations",
+    "The limits that an outage exceeds: first those that are not priced, then the worst.",
+    *_OUTAGE_LIMIT_COLUMNS,
+    ResultColumn("is_priced", bool, "", "Removing the excess would cost more than its price."),
+)
+SECURITY_LIMITS = _declare_security_table(
+    "security_limits",
+    "The limits after an outage that constrain the dispatch, and their shadow prices.",
+    *_OUTAGE_LIMIT_COLUMNS,
+    ResultColumn("shadow_price", float, "$/h per unit", "What relaxing the limit for this outage would save."),
+)
+SECURITY_TABLES = (SECURITY_OUTAGES, SECURITY_VIOLATIONS, SECURITY_LIMITS)
 DERS = ResultTable(
     "ders",
     "The setpoints and the local prices of each DER.",
@@ -300,6 +347,7 @@ RESULT_TABLES = (
     BOUNDARIES,
     DC_LINES,
     SHEDDING,
+    *SECURITY_TABLES,
     DERS,
     DEVICES,
     NODES,
@@ -317,8 +365,9 @@ def list_tables(*origins: Origin) -> tuple[ResultTable, ...]:
 
 
 SOLUTION_TABLES, FEEDER_TABLES = list_tables(Origin.SOLUTION), list_tables(Origin.FEEDER_SOLUTION)
+SETPOINT_TABLES = tuple(table for table in SOLUTION_TABLES if table not in SECURITY_TABLES)
 
 
 def list_solution_files(header: "GridHeader") -> list[str]:
-    """Return the files of ``SOLUTION_TABLES`` that each result of the grid has."""
-    return [table.file_name for table in SOLUTION_TABLES if table.is_in_grid(header)]
+    """Return the files of ``SETPOINT_TABLES`` that each result of the grid has."""
+    return [table.file_name for table in SETPOINT_TABLES if table.is_in_grid(header)]

@@ -14,7 +14,9 @@ from tdopf.model.screening import ScreeningFindings, ScreeningQuery
 from tdopf.model.security import SecurityPolicy, SecurityRows, apply_post_outage_limits, select_outages
 from tdopf.model.solution import TransmissionSolution
 from tdopf.results.screening import Screening, ScreeningPool
+from tdopf.results.warnings import describe_insecurity
 from tdopf.verification.findings import Findings, Violation
+from tdopf.verification.grid import TransmissionCheck
 from tdopf.verification.outages.claim import (
     CheckedScreening,
     check_coverage,
@@ -36,6 +38,9 @@ class SecurityCheck:
     violations: tuple[Violation, ...]
     summary: SecuritySummary | None = None  # None if there are violations.
     warnings: tuple[str, ...] = ()
+
+    def add_to_check(self, check: TransmissionCheck) -> TransmissionCheck:
+        return replace(check, violations=(*check.violations, *self.violations), security=self.summary)
 
 
 class CaseScreening:
@@ -68,8 +73,9 @@ class CaseScreening:
             return SecurityCheck(tuple(findings.violations)), {}
         report = create_security_report(self.policy, screening, rows)
         summary = summarize_security(self._network, self.policy, report, published.generator_q_mvar)
-        check = SecurityCheck((), summary, tuple(describe_rejected_states(screening)))
-        return check, build_security_tables(self._network, self.policy, report)
+        tables = build_security_tables(self._network, self.policy, report)
+        warnings = (*describe_insecurity(summary, tables), *describe_rejected_states(screening))
+        return SecurityCheck((), summary, warnings), tables
 
     def verify_tables(self, published: TransmissionSolution, tables: Tables) -> SecurityCheck:
         """Screen the ``published`` solution again, and compare its stored ``tables`` with the states."""
@@ -86,8 +92,8 @@ class CaseScreening:
         self, findings: Findings, published: TransmissionSolution, terminals: IntegerArray, buses: IntegerArray
     ) -> CheckedScreening:
         verifier = OutageVerifier(self.create_point(published))
-        watched = {"watched_terminals": np.unique(terminals, axis=0), "watched_buses": np.unique(buses, axis=0)}
-        query = ScreeningQuery(self.outages, np.inf, np.inf, **watched)
+        terminals, buses = np.unique(terminals, axis=0), np.unique(buses, axis=0)
+        query = ScreeningQuery(self.outages, np.inf, np.inf, watched_terminals=terminals, watched_buses=buses)
         screening = self._get_reusable_screening(verifier.point_digest, query)
         screening = screening or self._pool.screen_outages(verifier.point, query, True)
         assert screening.states is not None

@@ -5,10 +5,13 @@ from typing import Any
 
 import numpy as np
 
+from tdopf.model.contingency import OutageStatus
 from tdopf.model.islands import describe_unserved_load, format_bus_numbers
-from tdopf.model.result import Columns, select_rows
+from tdopf.model.result import Columns, Tables, select_rows
+from tdopf.model.result_tables import SECURITY_OUTAGES, SECURITY_VIOLATIONS
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.verification.outages.report import SecuritySummary
 
 _LISTED_ELEMENT_COUNT = 5
 
@@ -48,6 +51,26 @@ def _describe_overloads(overloads: Columns | None) -> Iterator[str]:
         yield f"branch ratings are exceeded: {_join_largest(branches)}"
 
 
-def _join_largest(items: list[str]) -> str:
-    remaining_count = len(items) - _LISTED_ELEMENT_COUNT
+def describe_insecurity(summary: SecuritySummary, tables: Tables) -> Iterator[str]:
+    """Yield one sentence for each reason why the result is not ``secure``."""
+    outages, violations = tables[SECURITY_OUTAGES.name], tables[SECURITY_VIOLATIONS.name]
+    if count := summary.details["unsolved_count"]:
+        names = [name.decode() for name in outages["outage"][:count]]
+        yield f"there is no power flow after the outage of {_join_largest(names)}"
+    if count := summary.details["blackout_count"]:
+        lost_bus_count = outages["lost_bus_count"] * (outages["status"] == OutageStatus.ISLANDING.encode())
+        names = [name.decode() for name in outages["outage"][np.argsort(-lost_bus_count, kind="stable")[:count]]]
+        yield f"most buses are de-energised by the outage of {_join_largest(names)}"
+    for is_priced, subject in ((False, "without a price"), (True, "at their price")):
+        if len(rows := np.flatnonzero(violations["is_priced"] == is_priced)):
+            columns = (violations[name][rows[:_LISTED_ELEMENT_COUNT]] for name in SECURITY_VIOLATIONS.schema)
+            excesses = [
+                f"{element.decode()} at {value:.5g} {unit.decode()} (limit {bound:.5g}) after {outage.decode()}"
+                for outage, element, _, value, bound, unit, *_ in zip(*columns, strict=True)
+            ]
+            yield f"limits after an outage are exceeded {subject}: {_join_largest(excesses, len(rows))}"
+
+
+def _join_largest(items: list[str], total_count: int = 0) -> str:
+    remaining_count = (total_count or len(items)) - _LISTED_ELEMENT_COUNT
     return ", ".join(items[:_LISTED_ELEMENT_COUNT]) + (f" and {remaining_count} more" if remaining_count > 0 else "")

@@ -29,6 +29,7 @@ from tdopf.verification.findings import (
     Violation,
     name_rows,
 )
+from tdopf.verification.outages.report import SecuritySummary
 from tdopf.verification.secondary_costs import compute_control_cost
 from tdopf.verification.shortage import check_bus_shedding, compute_penalty_cost
 from tdopf.verification.transmission import check_transmission, compute_transmission_cost
@@ -49,6 +50,7 @@ class VerificationReport:
     secondary_cost: float | None = None  # Recomputed too, like the next two.
     unserved_mw: float | None = None
     penalty_cost: float | None = None
+    security: SecuritySummary | None = None
 
     @property
     def passed(self) -> bool:
@@ -56,7 +58,12 @@ class VerificationReport:
 
     def to_dict(self) -> dict[str, Any]:
         violations = [asdict(violation) | {"message": str(violation)} for violation in self.violations]
-        return {"passed": self.passed, **asdict(self), "violations": violations}
+        return {"passed": self.passed, **asdict(self), "violations": violations, **self.describe_security()}
+
+    def describe_security(self) -> dict[str, Any]:
+        """Return the fields of summary.json."""
+        security = self.security
+        return {"security": security and security.status.value, "security_details": security and security.details}
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +75,7 @@ class TransmissionCheck:
     binding_limits: Columns
     max_limit_violation_pu: float
     overloads: Columns | None = None  # The priced branch overloads, if any, in EXCESS_SCHEMA.
+    security: SecuritySummary | None = None  # None without [security].
 
 
 @np.errstate(all="ignore")
@@ -151,12 +159,14 @@ def verify_grid(
         findings.violations.append(Violation(name, "loads", "shedding_not_permitted", own.shed_mw, "MW"))
     unserved_mw = 0.0 if solution.shed_mva is None else float(solution.shed_mva.real.sum())
     unserved_mw += sum(own.shed_mw for own in shedding_feeders.values())
+    security_cost = transmission.security.details["penalty_cost"] if transmission.security else 0.0
     return VerificationReport(
         violations=(*feeder_violations, *findings.violations),
         objective=cost,
         secondary_cost=secondary,
         unserved_mw=unserved_mw,
-        penalty_cost=compute_penalty_cost(policy, unserved_mw, transmission.overloads),
+        penalty_cost=compute_penalty_cost(policy, unserved_mw, transmission.overloads) + security_cost,
+        security=transmission.security,
         max_boundary_mismatch_pu=max_mismatch_pu,
         max_limit_violation_pu=max([transmission.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
         max_voltage_error_pu=max((total.max_voltage_error_pu for total in totals), default=0.0),

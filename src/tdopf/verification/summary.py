@@ -35,7 +35,7 @@ def summarize_degradation(report: VerificationReport, excesses: Excesses, sheddi
         "unserved_mw": report.unserved_mw,
         "unserved_mw_by_cause": dict(sorted(unserved_mw.items(), key=lambda item: -item[1])),
         "penalty_cost": report.penalty_cost,
-        "security": None,
+        **report.describe_security(),
         "look_ahead_minutes": 0,
     }
 

@@ -25,7 +25,7 @@ from tdopf.model.result import (
     list_transmission_keys,
     select_rows,
 )
-from tdopf.model.result_tables import FEEDER_TABLES, SHEDDING, SOLUTION_TABLES, ResultTable, Schema
+from tdopf.model.result_tables import FEEDER_TABLES, SETPOINT_TABLES, SHEDDING, SOLUTION_TABLES, ResultTable, Schema
 from tdopf.model.solution import FeederSolution, TransmissionSolution
 
 _FIGURES = ("objective", "kkt_residual")
@@ -127,7 +127,7 @@ def decode_rows_by_feeder(files: Mapping[str, bytes], declaration: ResultTable) 
 def decode_transmission_solution(header: GridHeader, files: Mapping[str, bytes]) -> TransmissionSolution:
     """``files`` needs those of ``list_solution_files``."""
     tables = decode_transmission_tables(files)
-    for table in SOLUTION_TABLES:
+    for table in SETPOINT_TABLES:
         if table.is_in_grid(header) != (table.name in tables):
             raise InputError(f"{table.file_name}: a result has this file exactly if this holds: {table.condition}")
     _check_row_keys(tables, list_transmission_keys(header))

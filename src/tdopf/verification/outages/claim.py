@@ -79,11 +79,13 @@ def describe_rejected_states(screening: CheckedScreening) -> Iterator[str]:
 def create_security_report(policy: SecurityPolicy, screening: CheckedScreening, rows: SecurityRows) -> SecurityReport:
     """``check_coverage`` must have passed, and the screening must have watched ``rows``."""
     (flow_outage, terminal), (voltage_outage, bus) = rows.terminal_pairs.T, rows.bus_pairs.T
-    keys = (
+    row_keys = (
         encode_keys(flow_outage, FLOW, terminal >> 1),
         encode_keys(voltage_outage, VOLTAGE_MIN + (rows.bus_price > 0), bus),
     )
-    keys, price = select_binding_rows(policy, np.append(*keys), np.append(rows.terminal_price, np.abs(rows.bus_price)))
+    keys, price = select_binding_rows(
+        policy, np.append(*row_keys), np.append(rows.terminal_price, np.abs(rows.bus_price))
+    )
     values, base_mva = LimitRows.from_states(screening.states), screening.verifier.point.network.base_mva
     binding = values.find_rows(keys)
     violations = select_violations(policy, base_mva, binding, price, values)

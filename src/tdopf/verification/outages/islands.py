@@ -32,7 +32,7 @@ def search_network(network: TransmissionNetwork) -> SearchForest:
     edges = ends[::-1].ravel()[order], np.tile(rows, 2)[order]
     island, rank, size, bridge_child = _search_depth_first(start, *edges, len(branches.in_service))
     cumulative_mw = np.append(0.0, np.cumsum(load_mw[np.argsort(rank)]))
-    totals = np.bincount(island), np.bincount(island, load_mw)
+    totals = np.bincount(island), np.bincount(island, load_mw).astype(float)
     return SearchForest(island, rank, size, bridge_child, branches.from_index.astype(np.int64), *totals, cumulative_mw)
 
 

@@ -81,7 +81,7 @@ class OutageVerifier:
             self._network.in_service,
             np.arange(self._branch_count + self._bus_count) < self._branch_count,
         )
-        voltage = in_service * point.solution.voltage_pu * np.exp(1j * np.radians(point.solution.angle_deg))
+        voltage = np.where(in_service, point.solution.voltage_pu * np.exp(1j * np.radians(point.solution.angle_deg)), 0)
         rows, self.intact_errors_pu = self._evaluate_state(
             _NO_OUTAGE, voltage, in_service, self._sources.in_service, is_watched
         )
@@ -186,7 +186,7 @@ def _build_network(point: OperatingPoint, island: IntegerArray, source_buses: In
     return Network(
         base_mva=float(base_mva),
         ends=np.column_stack([branches.from_index, branches.to_index]).astype(np.int32, order="C"),
-        admittance=base_mva * admittance.reshape(count, 2, 2),
+        admittance=np.asarray(base_mva * admittance, complex).reshape(count, 2, 2),
         limit_mva=np.ascontiguousarray(np.column_stack([branches.rating_mva, currents])),
         base_flow_mva=np.zeros(count),
         branch_load_mva=fill_ends(branches.bus_load_mva),
