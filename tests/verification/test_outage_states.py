@@ -125,7 +125,8 @@ def test_power_flow_with_other_slack_shares_is_rejected(point):
 @pytest.mark.parametrize("is_state_limited", [False, True])
 def test_power_flow_with_other_reactive_limits_is_rejected(point, is_state_limited):
     """Either Q is beyond its limit, or a bus leaves its setpoint although its Q is within its limits."""
-    row, wide = 1, update_rows(point.network, "generators", ..., q_min_mvar=-1e3, q_max_mvar=1e3)
+    bus = point.network.generators.bus_index
+    row, wide = bus == bus[1], update_rows(point.network, "generators", ..., q_min_mvar=-1e3, q_max_mvar=1e3)
     q_mvar = point.solution.generator_q_mvar[row]
     points = [
         replace(point, network=each)

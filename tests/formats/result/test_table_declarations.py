@@ -16,7 +16,9 @@ def test_declaration_is_consistent_and_documented(table):
     names, flags = [column.name for column in table.columns], [column.is_optional for column in table.columns]
     assert len(set(names)) == len(names) and set(table.key) <= set(names)
     assert flags == sorted(flags)
-    (row,) = [line for line in MANUAL.splitlines() if line.startswith("| `") and table.file_name in line.split("|")[1]]
+    (row,) = [
+        line for line in MANUAL.splitlines() if line[:3] == "| `" and f"`{table.file_name}`" in line.split("|")[1]
+    ]
     if table.origin in (Origin.SOLUTION, Origin.FEEDER_SOLUTION):
         assert [name for name in names if f"`{name}`" not in row] == []
 
