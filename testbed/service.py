@@ -30,6 +30,19 @@ def write_grid(directory, name, feeder_rows=FEEDER_ROWS, **settings):
     return write_grid_directory(directory, feeder_rows=feeder_rows, der_cost_rows=DER_COST_ROWS, name=name, **settings)
 
 
+def write_group_tables(directory):
+    """Write a reserve zone and an interface for the network of ``write_grid``, and return their settings."""
+    tables = {
+        "reserve_zones": "zone,requirement_mw\nsystem,50\n",
+        "reserve_offers": "zone,element,reserve_cost_per_mwh\nsystem,gen.*,2\n",
+        "interfaces": "interface,flow_max_mw\nexport,500\n",
+        "interface_branches": "interface,element\nexport,branch.1\nexport,branch.2\n",
+    }
+    for key, text in tables.items():
+        (directory / f"{key}.csv").write_text(text)
+    return {key: f"{key}.csv" for key in tables}
+
+
 def encode_forecast(load_scale=1.0):
     return f"feeder,element,scale\n,bus.*,{load_scale}\n*,load.*,{load_scale}\n".encode()
 

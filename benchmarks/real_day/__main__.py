@@ -74,6 +74,7 @@ def write_grid(directory: Path, options: argparse.Namespace) -> None:
     values = {name.replace("_", "-"): getattr(options, name) for name in _GRID_OPTIONS}
     arguments = [f"--{name}={value}" for name, value in values.items() if value is not None]
     arguments += ["--as-found"] * options.as_found + ["--without-shortage"] * options.without_shortage
+    arguments += ["--reserves"] * options.reserves + ["--interfaces"] * options.interfaces
     root = Path(__file__).resolve().parents[2]
     environment = os.environ | {"PYTHONPATH": f"{root}:{root / 'src'}"}
     subprocess.run([sys.executable, "-m", "testbed.real_day", directory, *arguments], env=environment, check=True)
@@ -161,6 +162,8 @@ def main() -> None:
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true", help="run the as-found day")
     parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
+    parser.add_argument("--reserves", action="store_true", help="hold spinning reserve for the largest unit")
+    parser.add_argument("--interfaces", action="store_true", help="limit the imports of up to four areas")
     parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
     parser.add_argument("--month", type=int, help="of rts_gmlc's series: 1, 4, 8 or 10; default 8")
     parser.add_argument("--grid-dir", type=Path, help="keep the grid here; if it exists, use it as it is")

@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: The setpoints of grid {{ $labels.grid }} exceed normal limits. `tdopf export violations` lists them.
 
+      - alert: TdopfReserveShortfall
+        expr: max by (job, grid) (tdopf_latest_reserve_shortfall_megawatts) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Grid {{ $labels.grid }} lacks {{ $value | humanize }} MW of reserve. `tdopf table reserve_zones` lists the zones.
+
       - alert: TdopfNoResult
         expr: |
           max by (job, grid) (tdopf_last_failure_timestamp_seconds)

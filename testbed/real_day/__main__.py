@@ -10,6 +10,7 @@ from pathlib import Path
 from testbed.real_day.as_found import AS_FOUND_OPTIONS
 from testbed.real_day.forecasts import INTERVAL_COUNT, RealDay
 from testbed.real_day.grid import write_real_grid
+from testbed.real_day.reserves import add_interfaces, add_reserves
 from testbed.real_day.rts_gmlc import write_rts_grid
 
 
@@ -19,6 +20,8 @@ def main():
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true")
     parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
+    parser.add_argument("--reserves", action="store_true", help="hold spinning reserve for the largest unit")
+    parser.add_argument("--interfaces", action="store_true", help="limit the imports of up to four areas")
     parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
     parser.add_argument("--seed", type=int, default=7)
     parser.add_argument("--month", type=int, default=8, help="of rts_gmlc's series")
@@ -35,6 +38,10 @@ def main():
         write_rts_grid(directory, options.feeders, month=options.month, **arguments)
     else:
         write_real_grid(directory, options.feeders, case=options.case, load_floor=options.load_floor, **arguments)
+    if options.interfaces:
+        add_interfaces(directory, options.seed)
+    if options.reserves:
+        add_reserves(directory, options.seed)
     if options.forecasts:
         day = RealDay(directory)
         (directory / "forecasts").mkdir(exist_ok=True)

@@ -66,6 +66,19 @@ tests:
             exp_annotations:
               summary: The setpoints of grid north exceed normal limits. `tdopf export violations` lists them.
 
+  - name: a reserve shortfall ends
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_latest_reserve_shortfall_megawatts{job="tdopf", instance="a", grid="north"}', values: 15 0}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TdopfReserveShortfall
+        exp_alerts:
+          - exp_labels: {job: tdopf, grid: north, severity: warning}
+            exp_annotations:
+              summary: Grid north lacks 15 MW of reserve. `tdopf table reserve_zones` lists the zones.
+      - {eval_time: 1m, alertname: TdopfReserveShortfall}
+
   - name: a grid's first forecast fails and its second is published
     interval: 1m
     input_series:

@@ -4,12 +4,13 @@ import pytest
 
 from tdopf.api.errors import InvalidRequestError, NotFoundError
 from tdopf.model.result_tables import RESULT_TABLES, SECURITY_TABLES, TABLES_BY_NAME
-from testbed.service import publish_forecast, run_tdopf, write_grid
+from testbed.service import publish_forecast, run_tdopf, write_grid, write_group_tables
 
 
 @pytest.fixture(scope="module")
 def result(client, tmp_path_factory):
-    directory = write_grid(tmp_path_factory.mktemp("grid"), "rows", shortage={}, optimize_discrete_controls=True)
+    directory = tmp_path_factory.mktemp("grid")
+    write_grid(directory, "rows", shortage={}, optimize_discrete_controls=True, **write_group_tables(directory))
     client.add_grid(directory)
     publish_forecast(client, "rows", 0)
     return publish_forecast(client, "rows", 1)

@@ -177,11 +177,12 @@ class Summary(Struct, frozen=True):
     secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
     max_kkt_residual: Annotated[float | None, Meta(description="kkt_residual is a mean; this is the largest.")] = None
     held_device_count: Annotated[int, Meta(description="Devices that the solver held instead of optimizing.")] = 0
-    degraded: Annotated[bool, Meta(description="A normal limit is exceeded, or load is shed.")] = False
+    degraded: Annotated[bool, Meta(description="A normal limit is exceeded, or load or reserve is short.")] = False
     violation_count: Annotated[int, Meta(description="The exceeded normal limits, in violations.parquet.")] = 0
     overloaded_branch_count: Annotated[int, Meta(description="The transmission branches among them.")] = 0
     unserved_mw: Annotated[float, Meta(description="The shed load, in shedding.parquet.")] = 0.0
     unserved_mw_by_cause: dict[str, float] = {}
+    reserve_shortfall_mw: Annotated[float, Meta(description="The zones' total, in reserve_zones.parquet.")] = 0.0
     penalty_cost: Annotated[float, Meta(description="$/h of shed load and overloads; not part of objective.")] = 0.0
     security: Annotated[str | None, Meta(description="Null without security constraints.")] = None
     look_ahead_minutes: Annotated[int | float, Meta(description="0 without a plan.")] = 0

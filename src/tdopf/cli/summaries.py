@@ -47,6 +47,7 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
         "Grid": summary.grid,
         "Forecast time": summary.forecast_time and format_time(summary.forecast_time),
         "Shed load": _describe_shedding(summary),
+        "Reserve shortfall": f"{summary.reserve_shortfall_mw:,.3f} MW" if summary.reserve_shortfall_mw else None,
         "Degraded": _describe_degradation(summary),
         "Objective": f"{summary.objective:,.2f} $/h",
         "Penalty cost": f"{summary.penalty_cost:,.2f} $/h" if summary.penalty_cost else None,

@@ -19,7 +19,7 @@ from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import get_voltage_limits
 from tdopf.model.grid import Feeder, Grid, GridHeader
 from tdopf.model.name_hashing import HashArray, NameTable, build_name_table, hash_names
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import TransmissionNetwork, get_group_names
 
 
 class ElementClass(IntEnum):
@@ -35,6 +35,8 @@ class ElementClass(IntEnum):
     BUS = 7
     GEN = 8
     BRANCH = 9
+    RESERVE = 10
+    INTERFACE = 11
 
 
 WHOLE_CLASS = 16
@@ -67,7 +69,7 @@ class GridIndex:
     target_kind: NDArray[np.uint8]  # Per target: its ElementClass, plus WHOLE_CLASS if it names the class.
     class_target: IndexArray  # Per target: its owner's target for the whole class.
     sections: IntegerArray  # [feeder, 5]: the first target of the loads, DERs, devices, limits and classes.
-    transmission_start: int  # The first of the buses, which the generators and the branches follow.
+    transmission_start: int  # The first of the buses, which the other classes follow in their order.
     capacity_kwh: FloatArray  # These four concatenate the fields of every FeederIndex.
     device_range: FloatArray
     voltage_limits_pu: FloatArray
@@ -135,6 +137,7 @@ def _list_transmission_targets(network: TransmissionNetwork) -> tuple[HashArray,
         network.buses.number.tolist(),
         range(1, len(network.generators.bus_index) + 1),
         range(1, len(network.branches.from_index) + 1),
+        *get_group_names(network),
     )
     names = [
         encode_names([f"{prefix}.{number}" for number in part])

@@ -18,6 +18,7 @@ from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltag
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
+from tdopf.model.reserves import record_reserve_capacity
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.terminal_currents import apply_terminal_currents
 from tdopf.model.transmission import Buses, Generators, Statuses, TransmissionNetwork, find_bus_indices, get_statuses
@@ -126,7 +127,7 @@ def create_empty_forecast(header: GridHeader) -> Forecast:
     limit_warnings += current_warnings
     network, warnings = shut_down_unloaded_islands(network, header.name, header.feeder_bus_numbers)
     warnings += check_converter_schedules(network)
-    network = add_generator_costs(network, header.settings.secondary_cost_scale)
+    network = add_generator_costs(record_reserve_capacity(network), header.settings.secondary_cost_scale)
     is_shut_down = header.transmission.generators.in_service & ~network.generators.in_service
     feeders = OverrideTable(len(header.feeder_names))
     return Forecast(network, feeders, warnings=(*limit_warnings, *warnings), is_shut_down=is_shut_down)
@@ -234,14 +235,15 @@ def _override_conditions(
 
 
 def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str, FloatArray]) -> TransmissionNetwork:
-    """Apply ``columns``, which list the buses, the generators, then the branches. Islands are left to the caller."""
+    """Apply ``columns``, which have the targets of ``GridIndex`` in its order. Islands are left to the caller."""
     if "in_service" in columns:
         network = _override_statuses(network, columns["in_service"])
     buses, branches = network.buses, network.branches
     bus_count, generator_count = len(buses.number), len(network.generators.bus_index)
     bus_columns = _slice_columns(columns, 0, bus_count)
     branch_columns = _slice_columns(columns, bus_count + generator_count, len(branches.from_index))
-    generators = _override_generators(network.generators, _slice_columns(columns, bus_count, generator_count))
+    generator_columns = _slice_columns(columns, bus_count, generator_count)
+    generators = _override_generators(network.generators, generator_columns)
     buses = replace(
         buses,
         load_mw=_override_power(buses.load_mw, bus_columns, "p_mw"),
@@ -253,7 +255,32 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
     branches = override_ratings(
         branches, *(branch_columns.get(name, unstated) for name in ("rating_scale", "rating_mva"))
     )
+    group_start = bus_count + generator_count + len(branches.from_index)
+    network = _override_groups(network, columns, group_start, generator_columns)
     return replace(network, buses=buses, generators=generators, branches=branches)
+
+
+def _override_groups(
+    network: TransmissionNetwork, columns: dict[str, FloatArray], start: int, generator_columns: dict[str, FloatArray]
+) -> TransmissionNetwork:
+    """Apply the ``columns`` of the reserve zones, which begin at ``start``, and of the interfaces."""
+    if reserves := network.reserves:
+        zone_columns = _slice_columns(columns, start, len(reserves.names))
+        reserves = replace(
+            reserves,
+            requirement_mw=override_values(reserves.requirement_mw, zone_columns.get("requirement_mw")),
+            cost_per_mwh=override_values(reserves.cost_per_mwh, generator_columns.get("reserve_cost_per_mwh")),
+            max_mw=override_values(reserves.max_mw, generator_columns.get("reserve_max_mw")),
+        )
+        start += len(reserves.names)
+    if interfaces := network.interfaces:
+        interface_columns = _slice_columns(columns, start, len(interfaces.names))
+        interfaces = replace(
+            interfaces,
+            flow_min_mw=override_values(interfaces.flow_min_mw, interface_columns.get("flow_min_mw")),
+            flow_max_mw=override_values(interfaces.flow_max_mw, interface_columns.get("flow_max_mw")),
+        )
+    return replace(network, reserves=reserves, interfaces=interfaces)
 
 
 def split_status_column(network: TransmissionNetwork, in_service: FloatArray) -> tuple[FloatArray, FloatArray]:

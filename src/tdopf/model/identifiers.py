@@ -142,6 +142,16 @@ def describe_ambiguous_name(
     return f"this name is ambiguous, because it can mean another row; use an identifier: {', '.join(identifiers)}"
 
 
+def is_reversed_branch_name(
+    network: TransmissionNetwork, joined_bus_numbers: tuple[tuple[int, ...], ...], element: str, row: int
+) -> bool:
+    """Return whether the normalized ``element`` is ``branch.TO-FROM`` of the branch ``row``, with or without ``:K``."""
+    match = _POSITIONAL_NAME.fullmatch(element)
+    own_numbers = {number: group[0] for group in joined_bus_numbers for number in group}
+    numbers = [own_numbers.get(int(text), int(text)) for text in match["buses"].split("-")] if match else []
+    return numbers == network.buses.number[[network.branches.to_index[row], network.branches.from_index[row]]].tolist()
+
+
 def _format_aliases(prefix: str, rows: dict[str, int], names: Sequence[str], labels: Sequence[str]) -> dict[str, str]:
     """``names`` take precedence over the keys of ``rows``, and those over ``labels``."""
     rows = {label: row for row, label in enumerate(labels) if label} | rows

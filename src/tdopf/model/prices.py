@@ -1,7 +1,9 @@
 """The multipliers of an optimum, in $/h per unit of each quantity. NaN marks one that is not unique."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 
@@ -22,6 +24,8 @@ class TransmissionPrices:
     rating_price: FloatArray  # Per branch and MVA.
     angle_price: FloatArray  # Per branch and degree; signed.
     is_feeder_determined: BoolArray  # Whether the marginal values at a feeder's boundary are unique.
+    reserve_price: FloatArray = field(default_factory=lambda: np.empty(0))  # Per reserve zone and MW.
+    interface_price: FloatArray = field(default_factory=lambda: np.empty(0))  # Per interface and MW; signed.
 
 
 class LimitPrice(NamedTuple):

@@ -13,8 +13,11 @@ from tdopf.model.result_tables import (
     DERS,
     DEVICES,
     GENERATORS,
+    INTERFACES,
     LIMITS,
     NODES,
+    RESERVE_ZONES,
+    RESERVES,
     SHEDDING,
     VIOLATIONS,
     ResultTable,
@@ -38,7 +41,13 @@ def list_transmission_keys(header: GridHeader) -> dict[ResultTable, np.ndarray]:
         GENERATORS: np.arange(1, len(network.generators.bus_index) + 1),
         BOUNDARIES: encode_names(header.feeder_names),
     }
-    return keys if network.dc_lines is None else keys | {DC_LINES: np.arange(1, len(network.dc_lines.from_index) + 1)}
+    if network.dc_lines is not None:
+        keys[DC_LINES] = np.arange(1, len(network.dc_lines.from_index) + 1)
+    if network.reserves is not None:
+        keys |= {RESERVES: keys[GENERATORS], RESERVE_ZONES: encode_names(network.reserves.names)}
+    if network.interfaces is not None:
+        keys[INTERFACES] = encode_names(network.interfaces.names)
+    return keys
 
 
 def list_feeder_keys(circuit: Circuit) -> dict[ResultTable, np.ndarray]:
@@ -65,7 +74,7 @@ def build_feeder_solution(tables: Tables, shed_fraction: float = 0.0) -> FeederS
 
 
 def build_transmission_tables(header: GridHeader, solution: TransmissionSolution) -> Tables:
-    """Return the tables of ``list_transmission_keys``."""
+    """Return those tables of ``list_transmission_keys`` that do not depend on the forecast."""
     buses, generator_bus = header.transmission.buses, header.transmission.generators.bus_index
     feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
     tables: Tables = {
@@ -155,4 +164,5 @@ def build_transmission_solution(tables: Tables) -> TransmissionSolution:
         boundary_q_mvar=boundaries["q_mvar"],
         dc_line_power=np.column_stack([lines[name] for name in _DC_LINE_POWER_COLUMNS]) if lines else None,
         shed_mva=_build_shed_load(buses["bus"], tables.get(SHEDDING.name)),
+        reserve_mw=tables.get(RESERVES.name, {}).get("reserve_mw"),
     )

@@ -231,6 +231,53 @@ SECURITY_LIMITS = _declare_security_table(
     ResultColumn("shadow_price", float, "$/h per unit", "What relaxing the limit for this outage would save."),
 )
 SECURITY_TABLES = (SECURITY_OUTAGES, SECURITY_VIOLATIONS, SECURITY_LIMITS)
+RESERVES = ResultTable(
+    "reserves",
+    "The spinning reserve that each generator holds.",
+    Origin.SOLUTION,
+    (
+        ResultColumn("gen", int, "", "The generator's row in the case, from 1."),
+        _BUS,
+        ResultColumn("reserve_mw", float, "MW", "The award.", min_change=0.01),
+        _declare_price("price_per_mwh", "$/MWh", "The sum of the prices of its zones."),
+    ),
+    key=("gen",),
+    element_kind="gen",
+    condition="The grid has reserve zones.",
+    is_in_grid=lambda header: header.transmission.reserves is not None,
+)
+RESERVE_ZONES = ResultTable(
+    "reserve_zones",
+    "The requirement and the price of each reserve zone.",
+    Origin.SOLUTION,
+    (
+        ResultColumn("zone", bytes, "", "The zone's name."),
+        ResultColumn("requirement_mw", float, "MW", "The requirement of this interval.", min_change=0.01),
+        ResultColumn("reserve_mw", float, "MW", "The sum of its generators' awards."),
+        ResultColumn("shortfall_mw", float, "MW", "The part of the requirement that is not held.", min_change=0.01),
+        _declare_price("price_per_mwh", "$/MWh", "The cost of one more MW of the requirement.", 0.01),
+    ),
+    key=("zone",),
+    element_kind="reserve",
+    condition=RESERVES.condition,
+    is_in_grid=RESERVES.is_in_grid,
+)
+INTERFACES = ResultTable(
+    "interfaces",
+    "The flow and the price of each interface.",
+    Origin.SOLUTION,
+    (
+        ResultColumn("interface", bytes, "", "The interface's name."),
+        ResultColumn("p_mw", float, "MW", "The signed sum of its branches' power at their from ends.", min_change=0.01),
+        ResultColumn("flow_min_mw", float, "MW", "The lower limit of this interval; null without one."),
+        ResultColumn("flow_max_mw", float, "MW", "The upper limit of this interval; null without one."),
+        _declare_price("shadow_price", "$/MWh", "What relaxing the binding limit would save.", 0.01),
+    ),
+    key=("interface",),
+    element_kind="interface",
+    condition="The grid has interfaces.",
+    is_in_grid=lambda header: header.transmission.interfaces is not None,
+)
 DERS = ResultTable(
     "ders",
     "The setpoints and the local prices of each DER.",
@@ -348,6 +395,9 @@ RESULT_TABLES = (
     DC_LINES,
     SHEDDING,
     *SECURITY_TABLES,
+    RESERVES,
+    RESERVE_ZONES,
+    INTERFACES,
     DERS,
     DEVICES,
     NODES,

@@ -36,6 +36,7 @@ class TransmissionSolution:
     # where the slack is inactive. None if no bus sheds load.
     shed_mva: ComplexArray | None = None
     security_rows: SecurityRows | None = None
+    reserve_mw: FloatArray | None = None  # Each generator's award, if the network has reserve zones.
 
 
 @dataclass(frozen=True, slots=True)

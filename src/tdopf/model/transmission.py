@@ -189,6 +189,31 @@ class SharedLimits:
 
 
 @dataclass(frozen=True, slots=True)
+class Reserves:
+    """Upward spinning reserve. A generator's award counts in each of its zones."""
+
+    names: tuple[str, ...]  # Of the zones, normalized.
+    requirement_mw: FloatArray
+    is_member: BoolArray  # [zone, generator]
+    cost_per_mwh: FloatArray  # Per generator.
+    max_mw: FloatArray
+    shortfall_price_per_mwh: float | None = None  # Without it, the requirements are hard limits.
+    capacity_mw: FloatArray | None = None  # Each generator's maximum without ramp limits. Only a forecast has it.
+
+
+@dataclass(frozen=True, slots=True)
+class Interfaces:
+    """An interface's flow is the signed sum of its members' active power at their from ends."""
+
+    names: tuple[str, ...]  # Normalized.
+    flow_min_mw: FloatArray
+    flow_max_mw: FloatArray
+    interface_index: IndexArray  # Per member.
+    branch_index: IndexArray
+    sign: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
 class TransmissionNetwork:
     base_mva: float
     buses: Buses
@@ -198,6 +223,13 @@ class TransmissionNetwork:
     dc_lines: DcLines | None = None  # None if the case has none in service.
     statuses: Statuses | None = None  # None if every bus is in service, and in a model of format version 3 or earlier.
     shared_limits: SharedLimits | None = None
+    reserves: Reserves | None = None
+    interfaces: Interfaces | None = None
+
+
+def get_group_names(network: TransmissionNetwork) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """Return the names of the reserve zones, and those of the interfaces."""
+    return network.reserves.names if network.reserves else (), network.interfaces.names if network.interfaces else ()
 
 
 def get_statuses(network: TransmissionNetwork) -> Statuses:

@@ -63,6 +63,9 @@ def price_transmission_limits(
         own[rows] = prices.rating_price[index[rows]]
         rows = quantity == b"angle_difference"
         own[rows] = prices.angle_price[index[rows]]
+        if network.interfaces is not None:
+            rows, names = kind == b"interface", [f"interface.{name}".encode() for name in network.interfaces.names]
+            own[rows] = prices.interface_price[[names.index(name) for name in limits["element"][rows].tolist()]]
         rows, margin = quantity == b"unit_p", prices.generator_margin.copy()
         own[rows] = _price_units(network.generators, prices.unit_price, margin, index[rows], index[quantity == b"p"])
         rows = (kind == b"gen") & ~rows
@@ -79,11 +82,11 @@ def price_transmission_limits(
 
 
 def split_element_names(elements: np.ndarray) -> tuple[np.ndarray, IntegerArray]:
-    """Return the kind and the number of transmission elements such as ``gen.7``."""
+    """Return the kind and the number of transmission elements such as ``gen.7``. An interface has the number 0."""
     if not len(elements):
         return elements, np.empty(0, np.int64)
     kind, _, number = np.strings.partition(elements, b".")
-    return kind, number.astype(np.int64)
+    return kind, np.where(kind == b"interface", b"0", number).astype(np.int64)
 
 
 def _price_units(

@@ -44,6 +44,13 @@ def describe_shedding(shedding: Columns | None) -> Iterator[str]:
         yield f"{rows['p_mw'].sum():.6g} MW of load are shed (cause: {reason}): {_join_largest(locations)}"
 
 
+def describe_reserve_shortfalls(zones: Columns | None) -> Iterator[str]:
+    if zones and (count := np.count_nonzero(shortfall_mw := zones["shortfall_mw"])):
+        rows = np.argsort(-shortfall_mw, kind="stable")[:count]
+        amounts = [f"{shortfall_mw[row]:.4g} MW in zone {zones['zone'][row].decode()}" for row in rows]
+        yield f"reserve is short of its requirement: {_join_largest(amounts)}"
+
+
 def _describe_overloads(overloads: Columns | None) -> Iterator[str]:
     if overloads:
         loading = overloads["value"] / overloads["bound"]

@@ -172,6 +172,8 @@ def _find_shortages(grids: list[GridRecord]) -> Iterator[str]:
     for grid in grids:
         if grid.latest and (description := grid.latest.case.shedding_description):
             yield f"in the latest result of grid {grid.name}, {description}"
+        if grid.latest and (shortfall_mw := grid.latest.case.reserve_shortfall_mw):
+            yield f"in the latest result of grid {grid.name}, reserve is {shortfall_mw:.6g} MW below its requirements"
 
 
 def _find_new_emergencies(grids: list[GridRecord]) -> Iterator[str]:

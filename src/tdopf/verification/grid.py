@@ -15,7 +15,7 @@ from tdopf.model.result import (
     create_empty_columns,
     list_transmission_keys,
 )
-from tdopf.model.result_tables import DC_LINES, SHEDDING
+from tdopf.model.result_tables import DC_LINES, INTERFACES, RESERVE_ZONES, RESERVES, SHEDDING
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.verification.feeder import FeederCheck, FeederTotals
@@ -29,7 +29,9 @@ from tdopf.verification.findings import (
     Violation,
     name_rows,
 )
+from tdopf.verification.interfaces import check_interfaces
 from tdopf.verification.outages.report import SecuritySummary
+from tdopf.verification.reserves import check_reserves
 from tdopf.verification.secondary_costs import compute_control_cost
 from tdopf.verification.shortage import check_bus_shedding, compute_penalty_cost
 from tdopf.verification.transmission import check_transmission, compute_transmission_cost
@@ -47,10 +49,11 @@ class VerificationReport:
     max_limit_violation_pu: float | None = None
     max_voltage_error_pu: float | None = None  # Of feeder nodes, against the exact power flow.
     warnings: tuple[str, ...] = ()
-    secondary_cost: float | None = None  # Recomputed too, like the next two.
+    secondary_cost: float | None = None  # Recomputed too, like the following.
     unserved_mw: float | None = None
     penalty_cost: float | None = None
     security: SecuritySummary | None = None
+    reserve_shortfall_mw: float | None = None
 
     @property
     def passed(self) -> bool:
@@ -76,6 +79,7 @@ class TransmissionCheck:
     max_limit_violation_pu: float
     overloads: Columns | None = None  # The priced branch overloads, if any, in EXCESS_SCHEMA.
     security: SecuritySummary | None = None  # None without [security].
+    reserve_shortfall_mw: float = 0.0
 
 
 @np.errstate(all="ignore")
@@ -83,13 +87,16 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
     """Check the published transmission ``tables``. ``network`` has the forecast applied."""
     findings = Findings(None)
     expected = name_rows(list_transmission_keys(replace(header, transmission=network)))
-    if (DC_LINES.name in expected) != (DC_LINES.name in tables):
-        findings.add_violation(DC_LINES.file_name, "missing_row" if DC_LINES.name in expected else "unknown_row")
-        expected.pop(DC_LINES.name, None)
+    for table in (DC_LINES, RESERVES, RESERVE_ZONES, INTERFACES):
+        if (table.name in expected) != (table.name in tables):
+            findings.add_violation(table.file_name, "missing_row" if table.name in expected else "unknown_row")
+            expected.pop(table.name, None)
     check_bus_shedding(findings, header, network, tables.get(SHEDDING.name) or create_empty_columns(SHEDDING.schema))
     # No check uses a price, which is null where the optimum does not determine it.
     price = tables["buses"]["price_per_mwh"]
     tables = tables | {"buses": tables["buses"] | {"price_per_mwh": np.where(np.isnan(price), 0.0, price)}}
+    if rows := tables.get(INTERFACES.name):
+        tables[INTERFACES.name] = rows | {name: np.nan_to_num(rows[name]) for name in ("flow_min_mw", "flow_max_mw")}
     tables |= {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
     if findings.violations:
         return TransmissionCheck(tuple(findings.violations), None, findings.get_binding_limits(), 0.0)
@@ -105,8 +112,17 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
             bus_error = (tables["dc_lines"][column] - network.buses.number[bus]).astype(float)
             findings.check_errors(expected["dc_lines"], "bus_number", bus_error, 0, "")
     overloads = check_transmission(findings, network, solution, feeder_bus, header.settings.shortage)
-    limits = findings.get_binding_limits()
-    return TransmissionCheck(tuple(findings.violations), solution, limits, findings.max_limit_violation_pu, overloads)
+    if network.interfaces is not None:
+        check_interfaces(findings, network, solution, tables[INTERFACES.name])
+    shortfall_mw = 0.0
+    if network.reserves is not None:
+        bus_error = (tables[RESERVES.name]["bus"] - tables["generators"]["bus"]).astype(float)
+        findings.check_errors(expected[RESERVES.name], "bus_number", bus_error, 0, "")
+        shortfall_mw = check_reserves(findings, network, solution, tables[RESERVE_ZONES.name])
+    limits, largest_pu = findings.get_binding_limits(), findings.max_limit_violation_pu
+    return TransmissionCheck(
+        tuple(findings.violations), solution, limits, largest_pu, overloads, reserve_shortfall_mw=shortfall_mw
+    )
 
 
 @np.errstate(all="ignore")
@@ -160,13 +176,15 @@ def verify_grid(
     unserved_mw = 0.0 if solution.shed_mva is None else float(solution.shed_mva.real.sum())
     unserved_mw += sum(own.shed_mw for own in shedding_feeders.values())
     security_cost = transmission.security.details["penalty_cost"] if transmission.security else 0.0
+    shortfall_mw = transmission.reserve_shortfall_mw
     return VerificationReport(
         violations=(*feeder_violations, *findings.violations),
         objective=cost,
         secondary_cost=secondary,
         unserved_mw=unserved_mw,
-        penalty_cost=compute_penalty_cost(policy, unserved_mw, transmission.overloads) + security_cost,
+        penalty_cost=compute_penalty_cost(policy, unserved_mw, transmission.overloads, shortfall_mw) + security_cost,
         security=transmission.security,
+        reserve_shortfall_mw=shortfall_mw,
         max_boundary_mismatch_pu=max_mismatch_pu,
         max_limit_violation_pu=max([transmission.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
         max_voltage_error_pu=max((total.max_voltage_error_pu for total in totals), default=0.0),

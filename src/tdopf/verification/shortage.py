@@ -90,9 +90,12 @@ def record_overloads(
     return np.where(is_overloaded, emergency_mva, normal_mva), rows.get_columns()
 
 
-def compute_penalty_cost(policy: ShortagePolicy | None, unserved_mw: float, overloads: Columns | None) -> float:
-    """Return the price in $/h of the shed load and of the ``overloads`` of ``record_overloads``."""
+def compute_penalty_cost(
+    policy: ShortagePolicy | None, unserved_mw: float, overloads: Columns | None, shortfall_mw: float
+) -> float:
+    """Return the price in $/h of shed load, of the ``overloads`` of ``record_overloads``, and of missing reserve."""
     if policy is None:
         return 0.0
     excess_mva = float((overloads["value"] - overloads["bound"]).sum()) if overloads else 0.0
-    return policy.lost_load_price_per_mwh * unserved_mw + (policy.branch_overload_price_per_mvah or 0.0) * excess_mva
+    overload_cost = (policy.branch_overload_price_per_mvah or 0.0) * excess_mva
+    return policy.lost_load_price_per_mwh * unserved_mw + overload_cost + policy.reserve_price_per_mwh * shortfall_mw

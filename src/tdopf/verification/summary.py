@@ -30,10 +30,11 @@ def summarize_degradation(report: VerificationReport, excesses: Excesses, sheddi
     for cause, p_mw in zip(shedding["cause"].tolist(), shedding["p_mw"].tolist(), strict=True) if shedding else ():
         unserved_mw[cause.decode()] = unserved_mw.get(cause.decode(), 0.0) + p_mw
     return {
-        "degraded": bool(excesses or unserved_mw),
+        "degraded": bool(excesses or unserved_mw or report.reserve_shortfall_mw),
         "overloaded_branch_count": len(excesses[""]["value"]) if "" in excesses else 0,
         "unserved_mw": report.unserved_mw,
         "unserved_mw_by_cause": dict(sorted(unserved_mw.items(), key=lambda item: -item[1])),
+        "reserve_shortfall_mw": report.reserve_shortfall_mw,
         "penalty_cost": report.penalty_cost,
         **report.describe_security(),
         "look_ahead_minutes": 0,

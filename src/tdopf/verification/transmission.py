@@ -34,11 +34,13 @@ def compute_branch_flows(
 
 
 def compute_transmission_cost(network: TransmissionNetwork, solution: TransmissionSolution) -> float:
-    """Return the cost in $/h of the generators and DC lines in service."""
+    """Return the cost in $/h of the generators, their reserve awards and the DC lines in service."""
     generators = network.generators
     costs = evaluate_cost_curves(generators.active_cost, solution.generator_p_mw)
     if generators.reactive_cost is not None:
         costs += evaluate_cost_curves(generators.reactive_cost, solution.generator_q_mvar)
+    if network.reserves is not None and solution.reserve_mw is not None:
+        costs += network.reserves.cost_per_mwh * solution.reserve_mw
     cost = float(costs[generators.in_service].sum())
     if (lines := network.dc_lines) is not None:
         cost += float(evaluate_cost_curves(lines.cost, _get_dc_line_power(solution)[0])[lines.in_service].sum())

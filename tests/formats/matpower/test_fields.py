@@ -50,9 +50,7 @@ def test_exactly_the_honoured_columns_have_an_effect(matrix):
     assert [column for k, column in enumerate(COLUMNS[matrix]) if has_effect(k, 1) or has_effect(k, -1)] == expected
 
 
-@pytest.mark.parametrize(
-    "field", ["A", "N", "if.map", "reserves.req", "softlims.RATE_A.cost", "sys_wide_zip_loads.pw", "bus3p", "storage"]
-)
+@pytest.mark.parametrize("field", ["A", "N", "softlims.RATE_A.cost", "sys_wide_zip_loads.pw", "bus3p", "storage"])
 def test_field_that_would_change_the_problem_is_refused_by_name(field):
     with pytest.raises(InputError, match=rf"mpc\.{field.partition('.')[0]}: .* are not supported"):
         parse_matpower(f"{CASE}mpc.{field} = [1 2];", "case.m")

@@ -75,6 +75,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     # Set on publication. An earlier release drops them, and has no grid with [shortage], so they are then 0 anyway.
     unserved_mw: float = 0.0
     penalty_cost: float = 0.0
+    reserve_shortfall_mw: float = 0.0
     shedding_description: str | None = None  # What is shed, where and why.
     emergency_feeders: tuple[str, ...] = ()  # Of a published forecast. An older host may drop it.
 

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from tdopf.formats.forecast.capability_curves import limit_to_capability_curves
+from tdopf.formats.forecast.group_rules import check_interface_limits, check_reserve_offers
 from tdopf.formats.forecast.joined_buses import merge_joined_rows
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
@@ -48,6 +49,7 @@ from tdopf.formats.forecast.versions import (
     SYNONYM_TABLE_VERSION,
     TABLE_VERSION,
     VERSION_1_VALUE_COLUMNS,
+    VERSION_4_VALUE_COLUMNS,
 )
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
@@ -77,6 +79,7 @@ from tdopf.model.islands import (
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_packing_kernels, pack_slices
 from tdopf.model.ramps import apply_ramp_limits
+from tdopf.model.reserves import record_reserve_capacity
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.terminal_currents import apply_terminal_currents
 from tdopf.model.transmission import TransmissionNetwork
@@ -91,7 +94,11 @@ _VALUE_COLUMNS_BY_VERSION = {
         for name in VERSION_1_VALUE_COLUMNS
     ],
     **{
-        version: [Column(name, column.kind) for name, column in VALUE_COLUMNS.items()]
+        version: [
+            Column(name, column.kind)
+            for name, column in VALUE_COLUMNS.items()
+            if version > SYNONYM_TABLE_VERSION or name not in VERSION_4_VALUE_COLUMNS
+        ]
         for version in range(LENIENT_TABLE_VERSION, TABLE_VERSION + 1)
     },
 }
@@ -167,7 +174,7 @@ def parse_forecast(
     if "in_service" in values and header.settings.shortage is not None:
         feeders = disconnect_islanded_feeders(header, network.buses, feeders)
     warnings += check_converter_schedules(network)
-    network = add_generator_costs(network, header.settings.secondary_cost_scale)
+    network = add_generator_costs(record_reserve_capacity(network), header.settings.secondary_cost_scale)
     is_shut_down = is_available & ~network.generators.in_service
     forecast = Forecast(
         network, feeders, warnings=tuple(warnings), requires_ramp_origins=not is_lenient, is_shut_down=is_shut_down
@@ -215,6 +222,7 @@ def _resolve_values(
         clear_class_values(values, selected_rows, rows, index)
     if "rating_scale" in values:
         check_rating_scales(values["rating_scale"], selected_rows["rating"], rows, index, problems)
+    check_reserve_offers(values, selected_rows, rows, index, problems)
     problems.raise_if_any()
     columns = {
         name: _pack_column(name, feeder_values[name], index) for name in _FEEDER_SECTIONS if name in feeder_values
@@ -235,6 +243,7 @@ def _override_network(
     network = replace(network, generators=generators)
     warnings += [*limit_warnings, *curve_warnings, *unit_warnings]
     check_generator_capability(network.generators, problems)
+    check_interface_limits(network.interfaces, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)
     if "in_service" in values:

@@ -30,6 +30,7 @@ _MAX_MAGNITUDE = 1e9
 _POSITION_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
 _STORED_ENERGY_TOLERANCE = 0.05  # Of kWhRated. A reading further outside its range suggests a wrong unit or element.
 _LISTED_READING_COUNT = 8
+_SIGNATURE_FACTOR = 0x5851F42D4C957F2D  # Odd, so that the overflow of a signature loses no column.
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +66,11 @@ VALUE_COLUMNS = {
     ),
     "rating_mva": ValueColumn("rating", (ElementClass.BRANCH,)),
     "ampacity_scale": ValueColumn("ampacity_scale", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
+    "requirement_mw": ValueColumn("requirement_mw", (ElementClass.RESERVE,)),
+    "reserve_max_mw": ValueColumn("reserve_max_mw", (ElementClass.GEN,)),
+    "reserve_cost_per_mwh": ValueColumn("reserve_cost_per_mwh", (ElementClass.GEN,)),
+    "flow_min_mw": ValueColumn("flow_min_mw", (ElementClass.INTERFACE,), non_negative_classes=()),
+    "flow_max_mw": ValueColumn("flow_max_mw", (ElementClass.INTERFACE,), non_negative_classes=()),
 }
 
 
@@ -123,7 +129,8 @@ def _find_distinct_signatures(cells: FloatArray, target: IndexArray, target_kind
         signature = int(np.int64(target_kind[target[row]]))
         for column in range(cells.shape[1]):
             value = cells[row, column]
-            signature = signature * 8 + (value <= 0) + 2 * (value >= 0) + 4 * (abs(value) > _MAX_MAGNITUDE)
+            code = (value <= 0) + 2 * (value >= 0) + 4 * (abs(value) > _MAX_MAGNITUDE)
+            signature = signature * _SIGNATURE_FACTOR + code
         if signature != previous and signature not in signatures:
             signatures.add(signature)
             representatives.append(row)

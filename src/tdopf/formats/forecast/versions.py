@@ -8,6 +8,8 @@ SYNONYM_TABLE_VERSION = 3
 # and its bus.* and gen.* apply to every bus and generator.
 LENIENT_TABLE_VERSION = 2
 
+# Earlier versions ignored these columns.
+VERSION_4_VALUE_COLUMNS = ("requirement_mw", "reserve_max_mw", "reserve_cost_per_mwh", "flow_min_mw", "flow_max_mw")
 # Version 1 ignored every other column.
 VERSION_1_VALUE_COLUMNS = (
     *("scale", "p_mw", "q_mvar", "in_service", "cost_per_mwh", "cost_per_mw2h", "stored_kwh"),

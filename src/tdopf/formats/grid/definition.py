@@ -14,6 +14,7 @@ from tdopf.formats.bus_branch.bus_numbers import list_bus_number_columns
 from tdopf.formats.bus_branch.costs import apply_generator_costs, list_cost_columns
 from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
 from tdopf.formats.file_tree import FileTree
+from tdopf.formats.grid import group_tables
 from tdopf.formats.grid import tables as grid_tables
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
@@ -32,7 +33,15 @@ from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
-from tdopf.model.identifiers import SwitchingState, describe_ambiguous_name, list_generator_aliases, select_usable_names
+from tdopf.model.identifiers import (
+    IDENTIFIER_FORMS,
+    SwitchingState,
+    describe_ambiguous_name,
+    is_reversed_branch_name,
+    list_branch_aliases,
+    list_generator_aliases,
+    select_usable_names,
+)
 from tdopf.model.islands import describe_unserved_load, resolve_islands
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
@@ -149,6 +158,7 @@ class _DefinitionReader:
             lambda _: True,
         )
         settings = self._read_settings(network)
+        network = network and self._add_groups(network, settings.shortage)
         raise_problems(self._problems)
         assert network is not None
 
@@ -316,6 +326,57 @@ class _DefinitionReader:
                 table = self._read_table(self._configuration.voltage_levels, list_voltage_level_columns(feeder_names))
                 return read_voltage_levels(table, feeder_names, self._problems)
         return {}
+
+    def _add_groups(self, network: TransmissionNetwork, shortage: ShortagePolicy | None) -> TransmissionNetwork:
+        """Return ``network`` with the reserve zones and the interfaces of the grid's tables."""
+        reserves, interfaces, problems = network.reserves, network.interfaces, self._problems
+        with self._collect_problems():
+            if tables := self._read_group_tables(group_tables.RESERVE_TABLES, "reserves" if reserves else None):
+                generator_count, find_row = len(network.generators.bus_index), self._create_row_finder(network, "gen")
+                reserves = group_tables.read_reserves(*tables, generator_count, find_row, problems)
+        with self._collect_problems():
+            if tables := self._read_group_tables(group_tables.INTERFACE_TABLES, "if" if interfaces else None):
+                interfaces = group_tables.read_interfaces(*tables, self._create_row_finder(network, "branch"), problems)
+        if reserves and shortage:
+            reserves = replace(reserves, shortfall_price_per_mwh=shortage.reserve_price_per_mwh)
+        return replace(network, reserves=reserves, interfaces=interfaces)
+
+    def _read_group_tables(
+        self, columns_by_key: dict[str, Sequence[Column]], case_field: str | None
+    ) -> tuple[Table, Table] | None:
+        """``case_field`` is the field of the transmission case that states the same, if it has one."""
+        references = [getattr(self._configuration, key) for key in columns_by_key]
+        if references == [None, None]:
+            return None
+        prefix = f"{self._configuration_path}: {' and '.join(columns_by_key)}"
+        if None in references:
+            raise InputError(f"{prefix} must be given together")
+        if case_field:
+            raise InputError(
+                f"{prefix} conflict with mpc.{case_field} of {self._configuration.transmission}; remove one"
+            )
+        groups, members = map(self._read_table, references, columns_by_key.values())
+        return groups, members
+
+    def _create_row_finder(self, network: TransmissionNetwork, matrix: str) -> group_tables.RowFinder:
+        joined = self._joined_bus_numbers
+        switching = SwitchingState(joined, self._open_bay_elements, self._movable_position_elements)
+        names, elements, list_aliases = (
+            (self._generator_names, network.generators.in_service, list_generator_aliases)
+            if matrix == "gen"
+            else (self._branch_names, network.branches.in_service, list_branch_aliases)
+        )
+        aliases = list_aliases(network, names, self._labels[matrix], switching)
+        rows = {f"{matrix}.{row + 1}": row for row in range(len(elements))}
+
+        def find_row(element: str) -> group_tables.NamedRow:
+            if (row := rows.get(aliases.get(element, element))) is None:
+                expectation = f"no such {matrix}.N; a generator or branch is named by {IDENTIFIER_FORMS}"
+                raise InputError(describe_ambiguous_name(network, {matrix: names}, joined, element) or expectation)
+            is_reversed = matrix == "branch" and is_reversed_branch_name(network, joined, element, row)
+            return group_tables.NamedRow(row, -1.0 if is_reversed else 1.0)
+
+        return find_row
 
     def _read_settings(self, network: TransmissionNetwork | None) -> GridSettings:
         keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves", "secondary_cost_scale")

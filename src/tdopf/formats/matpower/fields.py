@@ -6,6 +6,8 @@ from enum import Enum
 import numpy as np
 
 from tdopf.formats.matpower.expression import Variables
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.model.arrays import FloatArray
 
 
 class Treatment(Enum):
@@ -37,7 +39,7 @@ _COLUMNS_WITHOUT_EFFECT = {
     "dcline": "Pf Pt Qf Qt Vf Vt mu_Pmin mu_Pmax mu_QminF mu_QmaxF mu_QminT mu_QmaxT",
 }
 
-_HONOURED_FIELDS = "version baseMVA bus gen branch gencost dcline dclinecost"
+_HONOURED_FIELDS = "version baseMVA bus gen branch gencost dcline dclinecost reserves if"
 _FIELDS_WITHOUT_EFFECT = (
     "areas bus_name bus_label gen_name branch_name gentype genfuel genloc emissions "  # Labels.
     "f et success iterations x order "  # Results.
@@ -48,8 +50,6 @@ _REFUSED_FIELDS = {
     "user_constraints": "user-defined constraints",
     "N": "user-defined costs",
     "userfcn": "callback functions",
-    "if": "interface flow limits",
-    "reserves": "reserve requirements",
     "softlims": "soft limits",
     "sys_wide_zip_loads": "voltage-dependent transmission loads",
     "storage": "transmission storage units",
@@ -90,6 +90,21 @@ def list_refused_fields(fields: Variables) -> Iterator[str]:
         if classify_field(name) is Treatment.REFUSED:
             subject = _describe_refused_field(name)
             yield f"mpc.{name}: {subject} are not supported; remove the field to solve without them"
+
+
+def get_structure(
+    fields: Variables, name: str, required: tuple[str, ...], optional: tuple[str, ...], problems: ProblemList
+) -> dict[str, FloatArray] | None:
+    """Return those members of ``mpc.NAME`` that are not empty. It is None without any data, or after a problem."""
+    members = {key.partition(".")[2]: value for key, value in fields.items() if key.partition(".")[0] == name}
+    if not any(map(_has_data, members.values())):
+        return None
+    arrays = {key: value for key, value in members.items() if isinstance(value, np.ndarray) and value.size}
+    texts = [key for key in optional if isinstance(value := members.get(key), str) and _has_data(value)]
+    missing = [key for key in required if key not in arrays] + texts
+    for key in missing:
+        problems.add(f"mpc.{name}.{key} is missing, empty or not numeric")
+    return None if missing else arrays
 
 
 def list_unknown_fields(fields: Variables) -> list[str]:

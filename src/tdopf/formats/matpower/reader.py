@@ -15,7 +15,9 @@ from tdopf.formats.matpower.fields import (
     list_refused_fields,
     list_unknown_fields,
 )
+from tdopf.formats.matpower.interfaces import build_interfaces
 from tdopf.formats.matpower.matrix import Matrix
+from tdopf.formats.matpower.reserves import build_reserves, describe_reserve_ramps
 from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import FloatArray
@@ -76,13 +78,23 @@ def convert_case(fields: Variables, source: str) -> ImportedNetwork:
         None if dc_lines is None else Matrix("dcline", arrays["dcline"], problems)["status"] > 0,
     )
     base_mva = arrays["baseMVA"].item()
-    network = TransmissionNetwork(base_mva, buses, generators, branches, dc_lines=dc_lines, statuses=statuses)
+    network = TransmissionNetwork(
+        base_mva,
+        buses,
+        generators,
+        branches,
+        dc_lines=dc_lines,
+        statuses=statuses,
+        reserves=build_reserves(fields, len(arrays["gen"]), problems),
+        interfaces=build_interfaces(fields, len(arrays["branch"]), problems),
+    )
     try:
         network = resolve_islands(network, source)
     except InputError as error:
         problems.extend(error)
     problems.raise_if_any()
     warnings += _describe_free_loads(generators) + describe_reverse_losses(dc_lines)
+    warnings += describe_reserve_ramps(network.reserves, arrays["gen"])
     return ImportedNetwork(network, tuple(f"{source}: {warning}" for warning in warnings))
 
 

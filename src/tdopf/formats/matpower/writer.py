@@ -17,7 +17,7 @@ from tdopf.model.branch_ratings import RATING_NAMES, compute_end_limits, select_
 from tdopf.model.converter_limits import freeze_reactive_ranges
 from tdopf.model.curve_fitting import fit_capability_lines
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import TransmissionNetwork, get_statuses
+from tdopf.model.transmission import Interfaces, Reserves, TransmissionNetwork, get_statuses
 
 _COST_COLUMNS = ("model", "startup", "shutdown", "n")
 
@@ -51,6 +51,8 @@ def format_matpower(
             _format_columns("branch", _build_branch_columns(network, solution, branch_flows_mva)),
             _format_matrix("gencost", _COST_COLUMNS, build_gencost(network.generators)),
             *_format_dc_lines(network, solution),
+            *_format_reserves(network.reserves),
+            *_format_interfaces(network.interfaces),
         )
     )
 
@@ -158,6 +160,32 @@ def _format_dc_lines(network: TransmissionNetwork, solution: TransmissionSolutio
     costs = build_cost_matrix((lines.cost, lines.p_min_mw, lines.p_max_mw))
     comment = "% MATPOWER and PYPOWER ignore mpc.dcline until mpc = toggle_dcline(mpc, 'on')."
     return [comment, _format_columns("dcline", columns), _format_matrix("dclinecost", _COST_COLUMNS, costs)]
+
+
+def _format_reserves(reserves: Reserves | None) -> list[str]:
+    if reserves is None:
+        return []
+    return [
+        "% MATPOWER and PYPOWER ignore mpc.reserves until mpc = toggle_reserves(mpc, 'on').",
+        _format_matrix("reserves.zones", ["zone by generator"], reserves.is_member.astype(float)),
+        _format_columns("reserves.req", {"MW": reserves.requirement_mw}),
+        _format_columns("reserves.cost", {"$/MWh": reserves.cost_per_mwh}),
+        _format_columns("reserves.qty", {"MW": reserves.max_mw}),
+    ]
+
+
+def _format_interfaces(interfaces: Interfaces | None) -> list[str]:
+    """An interface keeps its name only if all names are numbers."""
+    if interfaces is None:
+        return []
+    is_numbered = all(re.fullmatch("0|[1-9][0-9]{0,14}", name) for name in interfaces.names)
+    number = np.array(interfaces.names, float) if is_numbered else np.arange(len(interfaces.names)) + 1
+    branch = interfaces.sign * (interfaces.branch_index + 1)
+    return [
+        "% MATPOWER and PYPOWER ignore mpc.if until mpc = toggle_iflims(mpc, 'on').",
+        _format_columns("if.map", {"ifnum": number[interfaces.interface_index], "branchidx": branch}),
+        _format_columns("if.lims", {"ifnum": number, "lower": interfaces.flow_min_mw, "upper": interfaces.flow_max_mw}),
+    ]
 
 
 def _format_columns(field: str, columns: Mapping[str, ArrayLike]) -> str:

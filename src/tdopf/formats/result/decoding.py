@@ -36,7 +36,7 @@ _OTHER_FIGURES = (
     "max_limit_violation_pu",
     "max_voltage_error_pu",
 )
-_LATER_FIGURES = ("unserved_mw", "penalty_cost")
+_LATER_FIGURES = ("unserved_mw", "penalty_cost", "reserve_shortfall_mw")
 
 
 @contextmanager

@@ -11,6 +11,12 @@ _QUALIFIERS = (
 _UNITS = "per|in|[km]?(?:wh?|var?)|pu|pct|percent|usd|eur|flag|value|forecast|initial|init|start|now"
 _ACTIVE_POWER, _VOLTAGE = "p|power|activepower|realpower", "v|vm|vmag|u|volt|voltage"
 _STEMS = {
+    "requirement_mw": "(?:spinning|spin)?(?:reserves?)?(?:req|required|requirement)(?:reserves?)?",
+    "reserve_cost_per_mwh": "(?:spinning|spin)?reserves?(?:offer|bid|cost|price)+",
+    "reserve_max_mw": "(?:max|maximum)?(?:spinning|spin)?reserves?(?:max|qty|quantity|limit|capacity)?|qty",
+    "flow_min_mw": "(?:flow|interface)(?:min|lower)|(?:min|minimum)flow",
+    "flow_max_mw": "(?:flow|interface)(?:max|upper)|(?:max|maximum)flow|interfacelimit",
+    "direction": "sign|dir|orientation|coefficient|reversed?|weight",
     "scale": "(?:load|power|capacity|pv)?(?:scale|scaling)?(?:factor|mult|multiplier|scale|scaling)|pmaxpu|irradiance",
     "measured_p_mw": (
         f"pg|output|(?:measured|actual|metered|observed|scada|current)(?:{_ACTIVE_POWER}|output)?|"
@@ -46,6 +52,11 @@ _PATTERNS = [
     ("q_mvar", re.compile(".*[km]var")),
     ("cost_per_mwh", re.compile(".*(?:per|usd|eur)[km]wh")),
     ("stored_kwh", re.compile(".*[km]wh")),
+    # The tables of reserve offers and of interfaces have none of those columns.
+    ("reserve_max_mw", re.compile(".*[km]w|max|maximum|quantity")),
+    ("reserve_cost_per_mwh", re.compile(".*(?:cost|price|offer|bid|[km]wh)")),
+    ("flow_min_mw", re.compile(".*(?:min|lower|reverse).*")),
+    ("flow_max_mw", re.compile(".*(?:[km]w|max|upper|limit|forward).*")),
 ]
 
 

@@ -13,6 +13,7 @@ from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.transmission.constraints.family import SoftFamily, Violation
+from tdopf.solver.transmission.constraints.reserves import ReserveAwards
 from tdopf.solver.transmission.constraints.shedding import LoadShedding
 from tdopf.solver.transmission.converters import compute_dc_line_power
 from tdopf.solver.transmission.iterate import MasterIterate
@@ -29,6 +30,7 @@ def build_solution(
     p_mw, q_mvar = iterate.generation[:, :2].T * network.base_mva
     count, lines = len(network.generators.bus_index), network.dc_lines
     shedding = problem.constraints.get_family(LoadShedding)[0] if problem.shortage else None
+    awards = problem.constraints.get_family(ReserveAwards)[0] if network.reserves else None
     return TransmissionSolution(
         voltage_pu=iterate.voltage.copy(),
         angle_deg=np.degrees(_subtract_reference_angles(network, iterate.angle)),
@@ -39,6 +41,7 @@ def build_solution(
         boundary_q_mvar=boundary_q_mvar,
         dc_line_power=None if lines is None else compute_dc_line_power(lines, p_mw[count:], q_mvar[count:]),
         shed_mva=shedding.compute_shed_load(network, iterate.x) if shedding is not None else None,
+        reserve_mw=awards.compute_awards(network, iterate.x) if awards is not None else None,
     )
 
 

@@ -305,6 +305,7 @@ class CaseRunner:
                 violation_count=manifest.summary["violation_count"],
                 unserved_mw=manifest.summary["unserved_mw"],
                 penalty_cost=manifest.summary["penalty_cost"],
+                reserve_shortfall_mw=manifest.summary["reserve_shortfall_mw"],
                 shedding_description=get_shedding_description(manifest.summary),
                 emergency_feeders=tuple(manifest.summary["emergency_feeders"]) if warm_state else (),
             )

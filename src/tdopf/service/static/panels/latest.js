@@ -56,6 +56,7 @@ function createFigures({ latest, result, transmissionLimits, screening }) {
   return [
     createFigure("age", "Age", result && formatAge(result.case), "", latest.stale ? "bad" : ""),
     ...(latest.unserved_mw ? [createFigure("unserved", "Shed load", formatNumber(latest.unserved_mw, 2), "MW", "bad")] : []),
+    ...(latest.reserve_shortfall_mw ? [createFigure("reserve-shortfall", "Reserve shortfall", formatNumber(latest.reserve_shortfall_mw, 2), "MW", "warning")] : []),
     createCountFigure("congestion-count", "Congested branches", countCongestedBranches(transmissionLimits), "warning"),
     createFigure("outage-count", "Insecure outages", value, "", color || ""),
     createCountFigure("held-count", "Held devices", latest.held_device_count, "warning"),

@@ -48,6 +48,8 @@ class Multipliers(NamedTuple):
     converter: FloatArray
     rating: FloatArray
     angle: FloatArray
+    reserve: FloatArray
+    interface: FloatArray
     feeder_voltage: FloatArray  # Each feeder's voltage gradient, per MVA of its size.
 
 

@@ -1,8 +1,7 @@
 """Priced variables, which relax the problem: each lies between 0 and ``upper``, and has a linear cost."""
 
-from abc import abstractmethod
 from dataclasses import dataclass
-from typing import Self
+from typing import ClassVar, Self
 
 import numpy as np
 
@@ -19,6 +18,8 @@ _SMALLEST_MARGIN = 0.1  # A new variable starts as if it were worth at most 1 mi
 class PricedVariables(ConstraintFamily):
     """The rows are the variables' lower bounds, and then their upper bounds."""
 
+    is_penalty: ClassVar[bool] = True  # The objective omits the variables' cost.
+
     start: int  # The index in x of the first variable.
     element: IntegerArray  # Per variable: the index of its bus or branch.
     upper: FloatArray
@@ -31,9 +32,9 @@ class PricedVariables(ConstraintFamily):
     def __len__(self) -> int:
         return 2 * len(self.element)
 
-    @abstractmethod
     def compute_values(self, multipliers: Multipliers) -> FloatArray:
-        """Return the scaled cost that one unit of each variable would save at these prices."""
+        """Return the scaled cost that one unit of each variable would save in a problem that lacks it."""
+        return np.zeros(len(self.element))
 
     def subtract_injections(self, x: FloatArray, balance: FloatArray) -> None:
         """Subtract the variables' terms of ``balance[bus, (P, Q)]``."""
