@@ -5,8 +5,7 @@ from enum import StrEnum
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray
-from tdopf.model.branch_ratings import RatingName, select_rating
+from tdopf.model.arrays import ComplexArray, IntegerArray
 from tdopf.model.grid import GridHeader
 from tdopf.model.shortage import subtract_shed_load
 from tdopf.model.solution import TransmissionSolution
@@ -17,6 +16,10 @@ from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 class OperatingPoint:
     network: TransmissionNetwork  # Its bus loads include the feeders' draws.
     solution: TransmissionSolution
+
+    def compute_phasors(self) -> ComplexArray:
+        """Return each bus's voltage, per unit."""
+        return np.multiply(self.solution.voltage_pu, np.exp(1j * np.radians(self.solution.angle_deg)))
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,20 +70,6 @@ def create_operating_point(
     load_mvar = buses.load_mvar + np.bincount(feeder_bus, solution.boundary_q_mvar, len(buses.number))
     buses = replace(buses, load_mw=load_mw, load_mvar=load_mvar)
     return OperatingPoint(replace(network, buses=buses, secondary_costs=None), replace(solution, shed_mva=None))
-
-
-def apply_outage_limits(
-    network: TransmissionNetwork, rating: RatingName, rating_scale: float, voltage_margin_pu: float
-) -> TransmissionNetwork:
-    """Return ``network`` with the limits that apply after an outage in place of those of the intact network."""
-    buses, branches = network.buses, select_rating(network.branches, rating)
-    currents = None if branches.max_mva_per_pu is None else rating_scale * branches.max_mva_per_pu
-    lowest_pu, highest_pu = buses.voltage_min_pu - voltage_margin_pu, buses.voltage_max_pu + voltage_margin_pu
-    return replace(
-        network,
-        buses=replace(buses, voltage_min_pu=lowest_pu, voltage_max_pu=highest_pu),
-        branches=replace(branches, rating_mva=rating_scale * branches.rating_mva, max_mva_per_pu=currents),
-    )
 
 
 def list_outage_indices(network: TransmissionNetwork) -> IntegerArray:

@@ -2,7 +2,7 @@
 
 An *outage index* is a branch's row, or the count of branches plus a generator's row. A *terminal* is ``2 * branch`` at
 the from bus, and ``2 * branch + 1`` at the to bus. The limits are those of the operating point's network; see
-``apply_outage_limits``.
+``apply_post_outage_limits``.
 """
 
 from collections.abc import Callable, Sequence
@@ -28,7 +28,8 @@ class ScreeningQuery:
     candidate_overload: float = np.inf
     candidate_voltage_excess_pu: float = np.inf
     candidate_count: int = 0
-    # [pair, (outage index, terminal or bus index)]: distinct pairs whose values are returned whatever their excess.
+    # [pair, (outage index, terminal or bus index)]: distinct pairs whose values are returned whatever their excess,
+    # if the outage affects their island.
     watched_terminals: IntegerArray = field(default_factory=_create_empty_pairs)
     watched_buses: IntegerArray = field(default_factory=_create_empty_pairs)
 
@@ -127,14 +128,26 @@ class OutageStates:
 StateConsumer = Callable[[OutageStates], None]
 
 
+def create_empty_findings() -> ScreeningFindings:
+    indices, floats, flags = np.zeros(0, np.int64), np.zeros(0), np.zeros(0, bool)
+    flows, voltages = (
+        FlowTable(indices, indices, np.zeros(0, complex), floats),
+        VoltageTable(indices, indices, floats, floats, flags),
+    )
+    outages, shortages = (
+        OutageTable(indices, flags, indices, floats, floats),
+        ShortageTable(indices, floats, floats, floats),
+    )
+    return ScreeningFindings(outages, flows, voltages, shortages, flows, voltages)
+
+
 def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) -> ScreeningFindings:
     """Return the findings of ``query`` from those of its shards. They do not depend on the shards or on their order."""
     outages = OutageTable.concatenate_rows([part.outages for part in parts])
     shortages = ShortageTable.concatenate_rows([part.shortages for part in parts])
     flows = FlowTable.concatenate_rows([part.flows for part in parts])
-    flows = flows.select_rows(_find_listed_rows(flows, query.listed_overload, query.candidate_count))
     voltages = VoltageTable.concatenate_rows([part.voltages for part in parts])
-    voltages = voltages.select_rows(_find_listed_rows(voltages, query.listed_voltage_excess_pu, query.candidate_count))
+    flows, voltages = select_listed_rows(query, flows, voltages)
     return ScreeningFindings(
         outages.select_rows(np.argsort(outages.outage)),
         _sort_flows(flows),
@@ -142,6 +155,17 @@ def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) ->
         shortages.select_rows(np.lexsort((shortages.base_mw, shortages.required_mw, shortages.outage))),
         _sort_flows(FlowTable.concatenate_rows([part.watched_flows for part in parts])),
         _sort_voltages(VoltageTable.concatenate_rows([part.watched_voltages for part in parts])),
+    )
+
+
+def select_listed_rows(
+    query: ScreeningQuery, flows: FlowTable, voltages: VoltageTable
+) -> tuple[FlowTable, VoltageTable]:
+    flow_thresholds = query.listed_overload, query.candidate_overload
+    voltage_thresholds = query.listed_voltage_excess_pu, query.candidate_voltage_excess_pu
+    return (
+        flows.select_rows(_find_listed_rows(flows, *flow_thresholds, query.candidate_count)),
+        voltages.select_rows(_find_listed_rows(voltages, *voltage_thresholds, query.candidate_count)),
     )
 
 
@@ -153,11 +177,13 @@ def _sort_voltages(voltages: VoltageTable) -> VoltageTable:
     return voltages.select_rows(np.lexsort((voltages.bus, voltages.outage)))
 
 
-def _find_listed_rows(table: FlowTable | VoltageTable, listed_excess: float, candidate_count: int) -> BoolArray:
+def _find_listed_rows(
+    table: FlowTable | VoltageTable, listed_excess: float, candidate_excess: float, candidate_count: int
+) -> BoolArray:
     excess, element = table.excess, table.element
     is_listed = excess > listed_excess
     if not is_listed.all():
         order = np.lexsort((table.outage, -excess, element))
         rank = np.arange(len(order)) - np.searchsorted(element[order], element[order])
-        is_listed[order[rank < candidate_count]] = True
+        is_listed[order[(rank < candidate_count) & (excess[order] > candidate_excess)]] = True
     return is_listed

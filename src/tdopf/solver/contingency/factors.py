@@ -1,68 +1,79 @@
-"""The linear effect of an outage on a flow or a voltage, from the power flow's Jacobian."""
+"""The linear effect of an outage on a flow or a voltage, from the Jacobian of the intact island."""
 
 import numpy as np
 from scipy import sparse
-from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
-from tdopf.model.contingency import get_outage
-from tdopf.model.islands import label_islands
-from tdopf.model.transmission import TransmissionNetwork
-from tdopf.solver.contingency.sources import Sources
-from tdopf.solver.contingency.topology import Topology
-from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.contingency.block_lu import build_lane_factors, solve_sparse_columns
+from tdopf.solver.contingency.cases import Cases
+from tdopf.solver.contingency.compensation import list_port_changes, solve_port_equations
+from tdopf.solver.contingency.island import Island
+
+_COLUMNS_PER_SOLVE = 256  # Bounds the memory of the solutions.
 
 
-def compute_outage_factors(
-    model: Formulation,
-    phasor: ComplexArray,
-    sources: Sources,
-    topology: Topology,
-    network: TransmissionNetwork,
-    terminal_pairs: IntegerArray,
-    bus_pairs: IntegerArray,
-) -> tuple[ComplexArray, FloatArray]:
-    """See ``OutageScreener.compute_factors``."""
-    count, near = len(phasor), model.terminal_bus.astype(int)
-    far = near.reshape(-1, 2)[:, ::-1].ravel()
-    transfer = model.mutual_admittance * phasor[near] * phasor[far].conj()
-    own = 2 * model.self_admittance * abs(phasor[near]) ** 2 + transfer
-    gradient = np.column_stack([1j * transfer, own, -1j * transfer, transfer])
-    columns = np.column_stack([2 * near, 2 * near + 1, 2 * far, 2 * far + 1])
-    rows, bus = sources.in_service, np.arange(count)
-    weight = np.bincount(sources.bus[rows], sources.reserve_mw[0, rows] + 1e-40, count)
-    is_held = np.bincount(sources.bus[rows], (sources.q_max_mvar - sources.q_min_mvar)[rows], count) > 0
-    is_balance = np.column_stack([weight >= 0, ~is_held]).ravel() & network.buses.in_service.repeat(2)
-    island = label_islands(network)
-    anchors, shunt = np.unique(island, return_index=True)[1], 2 * model.shunt * abs(phasor) ** 2
-    values, row = np.append(gradient, shunt), np.append(near.repeat(4), bus)
-    entries = np.append(2 * row, 2 * row + 1), np.tile(np.append(columns, 2 * bus + 1), 2)
-    matrix = sparse.coo_array((np.append(values.real, values.imag), entries))
-    matrix = sparse.diags_array(1.0 * is_balance) @ matrix + sparse.diags_array(1.0 * ~is_balance)
-    total = np.bincount(island, weight)[island]
-    share = sparse.coo_array(
-        (np.where(total > 0, -weight / total.clip(1e-300), 1), (2 * bus, island)), (2 * count, len(anchors))
-    )
-    anchor = sparse.coo_array((np.ones(len(anchors)), (island[anchors], 2 * anchors)), (len(anchors), 2 * count))
-    corner = sparse.diags_array(1.0 * (total[anchors] == 0) * 1e-3)
-    factors = splu(sparse.block_array([[matrix, share], [anchor, corner]], format="csc"))
-    flow_factors, voltage_factors = np.zeros((len(terminal_pairs), 4), complex), np.zeros((len(bus_pairs), 4))
-    for index in np.union1d(terminal_pairs[:, 0], bus_pairs[:, 0]).tolist():
-        outage, removed = get_outage(network, index), np.zeros((4, 4))
-        if outage.is_generator:
-            ports, scale = (2 * sources.bus[outage.row] + np.arange(4) % 2), np.array([-1, -1, 0, 0])
-        else:
-            is_lost = np.any([each.is_lost for each in topology.list_affected_islands(outage)], axis=0)
-            ports, scale = columns[2 * index], ~is_lost[columns[2 * index] >> 1]
-            both = np.array([gradient[2 * index], np.roll(gradient[2 * index + 1], 2)])
-            removed = np.stack([both.real, both.imag], axis=1).reshape(4, 4)
-        right_side = np.zeros((factors.shape[0], 4))
-        right_side[ports, np.arange(4)] = scale * is_balance[ports]
-        response = factors.solve(right_side)
-        response = response @ np.linalg.pinv(np.eye(4) - removed @ response[ports])
-        terminals, buses = (pairs[pairs[:, 0] == index, 1] for pairs in (terminal_pairs, bus_pairs))
-        flow_factors[terminal_pairs[:, 0] == index] = (gradient[terminals, :, None] * response[columns[terminals]]).sum(
-            axis=1
+class OutageFactors:
+    """See ``OutageScreener.compute_factors``. ``indices`` are ascending cases of ``island``, and none is inverted."""
+
+    def __init__(self, island: Island, cases: Cases, indices: IntegerArray, branch_count: int) -> None:
+        self._island, self._indices = island, indices
+        self._transposed = build_lane_factors(island.graph.pattern, island.factors, np.float64, is_transposed=True)
+        changes = list_port_changes(island, cases, indices)
+        self._port_row, is_open = changes.row, (changes.terminal >= 0).repeat(2, axis=1)
+        # [case, port equation, (P, Q) of each end]: the right-hand side with the same effect on the intact network.
+        self._gain = solve_port_equations(changes, changes.derivatives, np.eye(4) * is_open[:, None])
+        generators = np.flatnonzero(cases.outage[indices] >= branch_count)
+        lost_rows = cases.outage[indices[generators]] - branch_count
+        is_own = np.isin(lost_rows, island.source_rows)  # Otherwise only a converter stops in this island.
+        lost_sources = np.searchsorted(island.source_rows, lost_rows[is_own])
+        self._gain[generators[is_own], :2, :2] = self._compute_generator_gains(generators[is_own], lost_sources)
+
+    def compute_flow_factors(self, cases: IntegerArray, terminals: IntegerArray) -> ComplexArray:
+        """Return [pair, 4] for the network's ``terminals``, which are in the island."""
+        distinct, column = np.unique(self._island.graph.local_terminal[terminals], return_inverse=True)
+        gradient, unknown = self._island.compute_flow_gradients(distinct)
+        columns = self._build_columns(
+            np.hstack([gradient.real, gradient.imag]).reshape(-1, 4), unknown.repeat(2, axis=0)
         )
-        voltage_factors[bus_pairs[:, 0] == index] = abs(phasor[buses, None]) * response[2 * buses + 1]
-    return flow_factors.reshape(-1, 2, 2), voltage_factors.reshape(-1, 2, 2)
+        factors = self._compute_factors(columns, np.add.outer(2 * column, np.arange(2)).ravel(), cases.repeat(2))
+        return factors[0::2] + 1j * factors[1::2]
+
+    def compute_voltage_factors(self, cases: IntegerArray, buses: IntegerArray) -> FloatArray:
+        rows, column = np.unique(self._island.graph.row_of_bus[buses], return_inverse=True)
+        columns = self._build_columns(np.abs(self._island.network.base_voltage[rows, None]), 2 * rows[:, None] + 1)
+        return self._compute_factors(columns, column, cases)
+
+    def _compute_generator_gains(self, positions: IntegerArray, lost: IntegerArray) -> FloatArray:
+        """A lost generator takes no slack. If no other source at its site has a range, the voltage is free."""
+        island, sources, count = self._island, self._island.sources, len(lost)
+        site, has_range = sources.site[lost], sources.q_limits[:, 1] > sources.q_limits[:, 0]
+        has_range[sources.curve_source] = True
+        is_controlled = site < len(island.controlled_rows)
+        is_released = is_controlled & (np.bincount(sources.site, has_range)[site] == has_range[lost])
+        slack_column = self._build_columns(np.ones((1, 1)), np.array([[2 * len(island.graph.bus)]]))
+        slack = self._solve_adjoints(slack_column, np.zeros(count, np.int64), positions)[:, :2]
+        matrix, right_side = np.tile(np.eye(2), (count, 1, 1)), np.tile(-np.eye(2), (count, 1, 1))
+        matrix[:, 0] += slack * (sources.weight[0, lost] / (sources.weight[0].sum() or 1.0))[:, None]
+        released_sites, column = np.unique(site[is_released], return_inverse=True)
+        demand_columns = island.list_demand_gradients()[:, released_sites]
+        matrix[is_released, 1] = self._solve_adjoints(demand_columns, column, positions[is_released])[:, :2]
+        right_side[is_controlled & ~is_released, 1, 1] = 0.0
+        return np.linalg.pinv(np.nan_to_num(matrix)) @ right_side
+
+    def _build_columns(self, values: FloatArray, unknowns: IntegerArray) -> sparse.csc_array:
+        entries = values.ravel(), unknowns.ravel(), np.arange(len(values) + 1) * values.shape[1]
+        return sparse.csc_array(entries, (2 * len(self._transposed.inverse), len(values)))
+
+    def _compute_factors(self, columns: sparse.csc_array, column: IntegerArray, cases: IntegerArray) -> FloatArray:
+        positions = np.searchsorted(self._indices, cases)
+        return np.nan_to_num((self._solve_adjoints(columns, column, positions)[:, None] @ self._gain[positions])[:, 0])
+
+    def _solve_adjoints(self, columns: sparse.csc_array, column: IntegerArray, positions: IntegerArray) -> FloatArray:
+        """Return [pair, port equation]: the derivative of the quantity with the gradient ``columns[:, column]``."""
+        result = np.empty((len(column), 2, 2))
+        for start in range(0, columns.shape[1], _COLUMNS_PER_SOLVE):
+            pairs = np.flatnonzero(column // _COLUMNS_PER_SOLVE == start // _COLUMNS_PER_SOLVE)
+            rows, index = np.unique(self._port_row[positions[pairs]], return_inverse=True)
+            solutions = solve_sparse_columns(self._transposed, columns[:, start : start + _COLUMNS_PER_SOLVE], rows)
+            result[pairs] = solutions[index, :, column[pairs, None] - start]
+        return result.reshape(-1, 4)

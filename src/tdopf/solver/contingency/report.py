@@ -73,7 +73,7 @@ def _list_columns(
 def _compute_base_flows(point: OperatingPoint) -> np.ndarray:
     """Return the MVA at each branch's end with the higher loading."""
     model, voltage_pu = build_formulation(point.network), point.solution.voltage_pu
-    near = (voltage_pu * np.exp(1j * np.radians(point.solution.angle_deg)))[model.terminal_bus].reshape(-1, 2)
+    near = point.compute_phasors()[model.terminal_bus].reshape(-1, 2)
     current = model.self_admittance * near.conj().ravel() + model.mutual_admittance * near[:, ::-1].conj().ravel()
     flow_mva = np.abs(near * current.reshape(-1, 2)) * point.network.base_mva
     return select_most_loaded_ends(flow_mva, compute_end_limits(point.network.branches, voltage_pu))[0]

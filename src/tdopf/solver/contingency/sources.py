@@ -37,10 +37,20 @@ class UnitReserves:
     """The sources' reserves within the ranges of their generating units."""
 
     def __init__(self, generators: Generators, sources: Sources, bus_island: IntegerArray) -> None:
-        self._sources, units = sources, list(list_unit_ranges(generators))
+        self._sources, units, self._source_island = sources, list(list_unit_ranges(generators)), bus_island[sources.bus]
         self._intact_mw = limit_unit_reserves(units, sources.p_mw, sources.reserve_mw, sources.in_service)
         self._unit_by_source = {row: unit for unit in units for row in unit.generator_index.tolist()}
         self._split_units = [unit for unit in units if np.ptp(bus_island[sources.bus[unit.generator_index]])]
+        self.is_in_unit = np.isin(np.arange(len(sources.bus)), list(self._unit_by_source))
+
+    def compute_intact_reserves(self) -> FloatArray:
+        """Return each source's reserves for its own island, when none has stopped."""
+        in_service, island = self._sources.in_service, self._source_island
+        reserve_mw = self.compute_reserves(in_service, in_service & False).copy()
+        for label in {label for unit in self._split_units for label in island[unit.generator_index]}:
+            is_member = island == label
+            reserve_mw[:, is_member] = self.compute_reserves(in_service & is_member, in_service & False)[:, is_member]
+        return reserve_mw
 
     def compute_reserves(self, is_running: BoolArray, is_stopped: BoolArray) -> FloatArray:
         """Return ``Sources.reserve_mw`` for one island. A stopped machine leaves its output to the rest of its unit."""

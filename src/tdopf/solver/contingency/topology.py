@@ -15,16 +15,16 @@ from tdopf.solver.contingency.sources import Sources
 class AffectedIsland:
     """An AC island of the intact network, after an outage. Every flag is false outside it."""
 
+    label: int
     is_energised: BoolArray  # Per bus. These buses are connected.
     is_lost: BoolArray
-    is_running: BoolArray  # Per source.
-    is_stopped: BoolArray
+    is_stopped: BoolArray  # Per source.
 
 
 class Topology:
-    def __init__(self, network: TransmissionNetwork, sources: Sources) -> None:
+    def __init__(self, network: TransmissionNetwork, sources: Sources, bus_island: IntegerArray) -> None:
         """``network`` has no DC lines; their converters are among ``sources``."""
-        self._network, self._sources, self._island = network, sources, label_islands(network)
+        self._network, self._sources, self._island = network, sources, bus_island
         self._was_supplied = self._find_supplied_buses(self._island, sources.in_service)
 
     def list_affected_islands(self, outage: Outage) -> list[AffectedIsland]:
@@ -45,9 +45,7 @@ class Topology:
         islands = []
         for label in np.union1d(source_island[is_stopped], self._island[bus]):
             buses, members = self._island == label, source_island == label
-            islands.append(
-                AffectedIsland(is_supplied & buses, ~is_supplied & buses, is_running & members, is_stopped & members)
-            )
+            islands.append(AffectedIsland(label, is_supplied & buses, ~is_supplied & buses, is_stopped & members))
         return islands
 
     def _open_branch(self, row: int, is_available: BoolArray) -> BoolArray:

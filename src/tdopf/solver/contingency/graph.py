@@ -1,0 +1,139 @@
+"""What screening derives from the graph alone, cached by graph: the bridges, and each island's elimination order."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components, depth_first_order
+
+from tdopf.model.arrays import IntegerArray
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.contingency.block_lu import BlockPattern, list_path
+from tdopf.solver.contingency.sources import Sources
+from tdopf.solver.transmission.symbolic import analyze_graph
+
+_CACHED_GRAPH_COUNT = 8
+
+
+@dataclass(frozen=True, slots=True)
+class IslandGraph:
+    """A *row* is a bus in elimination order. The pattern has a further last row, for the distributed slack."""
+
+    bus: IntegerArray  # Of each row.
+    anchor_row: int  # Its angle is fixed. No bridge separates it from more than half of the island.
+    pattern: BlockPattern
+    block_keys: IntegerArray
+    terminal: IntegerArray  # The network's terminals in the island, sorted by row.
+    near_row: IntegerArray  # Of each of them.
+    far_row: IntegerArray
+    terminal_block: IntegerArray
+    local_terminal: IntegerArray  # Per terminal of the network: its index in ``terminal``, or -1. The last is -1.
+    row_of_bus: IntegerArray  # Per bus of the network; -1 outside the island.
+
+    def find_blocks(self, first_row: IntegerArray, second_row: IntegerArray) -> IntegerArray:
+        """Return the pattern's block for each pair of adjacent rows, and any block for two equal rows."""
+        return _find_blocks(self.block_keys, len(self.bus) + 1, first_row, second_row)
+
+
+class NetworkGraph:
+    """A bus's *rank* is its position in a depth-first search, so the buses behind a bridge are a range of ranks."""
+
+    def __init__(self, bus_count: int, branch_ends: IntegerArray, source_buses: IntegerArray) -> None:
+        """``branch_ends`` is [branch, (from, to)], and -1 for a branch out of service."""
+        self._branch_ends, self._source_buses = branch_ends, source_buses
+        self._islands: dict[int, IslandGraph] = {}
+        closed = np.flatnonzero(branch_ends[:, 0] >= 0)
+        ends = branch_ends[closed]
+        self.island = connected_components(_build_adjacency(bus_count, ends), directed=False)[1].astype(np.int64)
+        _, self.root, self.island_size = np.unique(self.island, return_index=True, return_counts=True)
+        rank, ranges = _find_bridges(bus_count, ends, self.root)
+        size = ranges[:, 1] - ranges[:, 0]
+        if len(major := np.flatnonzero(2 * size > self.island_size[self.island[ends[:, 0]]])):
+            for bus in np.argsort(rank)[ranges[major[np.argsort(-size[major])], 0]]:
+                self.root[self.island[bus]] = bus
+            rank, ranges = _find_bridges(bus_count, ends, self.root)
+        self.rank, self.bus_of_rank = rank, np.argsort(rank)
+        self.bridge_range = np.zeros_like(branch_ends)  # [branch, (start, stop)]: the side without the root.
+        self.bridge_range[closed] = ranges
+
+    def get_island_graph(self, label: int) -> IslandGraph:
+        if label not in self._islands:
+            self._islands[label] = self._build_island_graph(label)
+        return self._islands[label]
+
+    def _build_island_graph(self, label: int) -> IslandGraph:
+        buses, terminal_bus = np.flatnonzero(self.island == label), self._branch_ends.ravel()
+        terminal, count = np.flatnonzero((terminal_bus >= 0) & (self.island[terminal_bus] == label)), len(buses)
+        edges = np.searchsorted(buses, terminal_bus[terminal]).reshape(-1, 2)
+        analysis = analyze_graph(count, edges.astype(np.uint32))
+        buses, row_of_bus = buses[analysis.order], np.full(len(self.island), -1)
+        row_of_bus[buses] = np.arange(count)
+        keys = np.repeat(np.arange(count), np.diff(analysis.row_start)) * (count + 1) + analysis.block_column
+        source_rows = row_of_bus[np.append(self._source_buses, self.root[label])]
+        slack_rows = list_path(_build_pattern(count + 1, keys), source_rows[source_rows >= 0]).astype(np.int64)
+        keys = np.sort(np.append(keys, slack_rows * (count + 1) + count))
+        terminal = terminal[np.argsort(row_of_bus[terminal_bus[terminal]], kind="stable")]
+        near_row, far_row = row_of_bus[terminal_bus[terminal]], row_of_bus[terminal_bus[terminal ^ 1]]
+        local_terminal = np.full(len(terminal_bus) + 1, -1)
+        local_terminal[terminal] = np.arange(len(terminal))
+        return IslandGraph(
+            bus=buses,
+            anchor_row=int(source_rows[-1]),
+            pattern=_build_pattern(count + 1, keys),
+            block_keys=keys,
+            terminal=terminal,
+            near_row=near_row,
+            far_row=far_row,
+            terminal_block=_find_blocks(keys, count + 1, near_row, far_row),
+            local_terminal=local_terminal,
+            row_of_bus=row_of_bus,
+        )
+
+
+def analyze_network(network: TransmissionNetwork, sources: Sources) -> NetworkGraph:
+    branches = network.branches
+    ends = np.where(branches.in_service[:, None], np.column_stack([branches.from_index, branches.to_index]), -1)
+    arrays = ends, np.unique(sources.bus[sources.in_service])
+    return _analyze_network(len(network.buses.number), *(array.astype(np.int64).tobytes() for array in arrays))
+
+
+@lru_cache(_CACHED_GRAPH_COUNT)
+def _analyze_network(bus_count: int, end_bytes: bytes, source_bytes: bytes) -> NetworkGraph:
+    branch_ends = np.frombuffer(end_bytes, np.int64).reshape(-1, 2)
+    return NetworkGraph(bus_count, branch_ends, np.frombuffer(source_bytes, np.int64))
+
+
+def _build_adjacency(vertex_count: int, ends: IntegerArray) -> sparse.csr_array:
+    return sparse.csr_array((np.ones(ends.size), (ends.ravel(), ends[:, ::-1].ravel())), (vertex_count,) * 2)
+
+
+def _find_bridges(bus_count: int, ends: IntegerArray, roots: IntegerArray) -> tuple[IntegerArray, IntegerArray]:
+    """Return each bus's rank, and the range of ranks that each branch separates from its island's root."""
+    root_edges = np.column_stack([roots, np.full(len(roots), bus_count)])
+    order, predecessor = depth_first_order(_build_adjacency(bus_count + 1, np.vstack([ends, root_edges])), bus_count)
+    rank = np.argsort(order) - 1
+    child, parent = np.where(rank[ends[:, :1]] > rank[ends[:, 1:]], ends, ends[:, ::-1]).T
+    candidates, is_tree_edge = np.flatnonzero(predecessor[child] == parent), np.zeros(len(ends), bool)
+    is_tree_edge[candidates[np.unique(child[candidates], return_index=True)[1]]] = True  # One of parallel branches.
+    lowest_rank = rank.copy()
+    np.minimum.at(lowest_rank, child[~is_tree_edge], rank[parent[~is_tree_edge]])
+    lowest, size = lowest_rank.tolist(), [1] * len(rank)
+    for bus, above in zip(order[:0:-1].tolist(), predecessor[order[:0:-1]].tolist(), strict=True):
+        lowest[above], size[above] = min(lowest[above], lowest[bus]), size[above] + size[bus]
+    is_bridge = is_tree_edge & (np.array(lowest)[child] == rank[child])
+    return rank[:-1], np.column_stack([rank[child], rank[child] + np.array(size)[child]]) * is_bridge[:, None]
+
+
+def _build_pattern(row_count: int, keys: IntegerArray) -> BlockPattern:
+    """``keys`` is ``row * row_count + column`` of each block, in ascending order."""
+    (row, column), boundaries = np.divmod(keys, row_count), np.arange(row_count + 1)
+    by_column = np.argsort(column, kind="stable")
+    column_start = np.searchsorted(column[by_column], boundaries)
+    arrays = np.searchsorted(row, boundaries), column, column_start, row[by_column], by_column
+    return BlockPattern(*(array.astype(np.uint32) for array in arrays))
+
+
+def _find_blocks(keys: IntegerArray, row_count: int, first: IntegerArray, second: IntegerArray) -> IntegerArray:
+    blocks = np.searchsorted(keys, np.minimum(first, second) * row_count + np.maximum(first, second))
+    return blocks.clip(max=len(keys) - 1)
