@@ -138,7 +138,11 @@ def test_only_selected_outages_count(optimum):
 def test_voltage_excess_and_reactive_reserve_have_their_own_prices(optimum):
     prices = {"voltage_price_per_pu_h": 1e4, "reactive_reserve_fraction": 0.49, "reactive_reserve_price_per_mvarh": 3}
     grid = create_secure_grid(create_network(), rating_scale=10, voltage_margin_pu=0, **prices)
-    files, generators = publish_optimum(grid, optimum), grid.header.transmission.generators
+    assert get_summary(publish_optimum(grid, optimum))["security_details"]["reactive_reserve_cost"] == 0
+    rows = SecurityRows(
+        np.zeros((0, 2), int), np.zeros(0), np.zeros((0, 2), int), np.zeros(0), has_reactive_reserve=True
+    )
+    files, generators = publish_optimum(grid, optimum, rows), grid.header.transmission.generators
     summary, violations = get_summary(files), read_table(files, "violations")
     largest_pu = (
         (violations["value"] - violations["bound"]).abs().groupby([violations["element"], violations["limit"]]).max()

@@ -98,7 +98,7 @@ def verify_result(
     transmission_check = verify_transmission(header, network, transmission)
     if (policy := header.settings.security) and transmission_check.solution and not transmission_check.violations:
         screening = CaseScreening(header, forecast, policy, SerialScreeningPool())
-        security = screening.verify_tables(transmission_check.solution, transmission)
+        security = screening.verify_tables(transmission_check.solution, transmission, summary)
         transmission_check = security.add_to_check(transmission_check)
     expected_limits[""] = transmission_check.binding_limits
     report = verify_grid(

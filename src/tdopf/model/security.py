@@ -45,6 +45,7 @@ class SecurityRows:
     terminal_price: FloatArray  # Per MVA.
     bus_pairs: IntegerArray  # [row, (outage index, bus index)]
     bus_price: FloatArray  # Per pu; positive for the upper limit, and negative for the lower one.
+    has_reactive_reserve: bool = False  # The master keeps it only after outages have lost their power flows.
 
 
 def select_outages(network: TransmissionNetwork, policy: SecurityPolicy | None) -> tuple[BoolArray, BoolArray]:

@@ -1,6 +1,8 @@
 """The screenings of one case under ``[security]``: those of the master's passes, and that of its result."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
@@ -77,10 +79,13 @@ class CaseScreening:
         warnings = (*describe_insecurity(summary, tables), *describe_rejected_states(screening))
         return SecurityCheck((), summary, warnings), tables
 
-    def verify_tables(self, published: TransmissionSolution, tables: Tables) -> SecurityCheck:
+    def verify_tables(
+        self, published: TransmissionSolution, tables: Tables, summary: Mapping[str, Any]
+    ) -> SecurityCheck:
         """Screen the ``published`` solution again, and compare its stored ``tables`` with the states."""
-        findings = Findings(None)
-        if report := read_security_report(findings, self._network, self.policy, self.outages, tables):
+        findings, details = Findings(None), summary.get("security_details")
+        has_reserve = isinstance(details, dict) and details.get("has_reactive_reserve") is True
+        if report := read_security_report(findings, self._network, self.policy, self.outages, tables, has_reserve):
             screening = self._screen_solution(findings, published, *list_watched_pairs(report))
             if not findings.violations:
                 confirm_security_report(findings, report, screening)

@@ -89,7 +89,9 @@ def create_security_report(policy: SecurityPolicy, screening: CheckedScreening, 
     values, base_mva = LimitRows.from_states(screening.states), screening.verifier.point.network.base_mva
     binding = values.find_rows(keys)
     violations = select_violations(policy, base_mva, binding, price, values)
-    return SecurityReport(screening.outages, *_list_outcomes(screening), violations, binding, price)
+    return SecurityReport(
+        screening.outages, *_list_outcomes(screening), violations, binding, price, rows.has_reactive_reserve
+    )
 
 
 def _list_outcomes(screening: CheckedScreening) -> tuple[BoolArray, FloatArray]:
@@ -101,7 +103,12 @@ def _list_outcomes(screening: CheckedScreening) -> tuple[BoolArray, FloatArray]:
 
 
 def read_security_report(
-    findings: Findings, network: TransmissionNetwork, policy: SecurityPolicy, outages: IntegerArray, tables: Tables
+    findings: Findings,
+    network: TransmissionNetwork,
+    policy: SecurityPolicy,
+    outages: IntegerArray,
+    tables: Tables,
+    has_reactive_reserve: bool,
 ) -> SecurityReport | None:
     """Return the report that ``tables`` state, or None if they are not the tables of any report on ``outages``."""
     for table in SECURITY_TABLES:
@@ -129,7 +136,7 @@ def read_security_report(
         return None
     losses = np.column_stack([stated[name] for name in ("lost_bus_count", "lost_load_mw", "lost_generation_mw")])
     is_solved = stated["status"] != OutageStatus.NOT_CONVERGED.encode()
-    report = SecurityReport(outages, is_solved, losses, violations, binding, price)
+    report = SecurityReport(outages, is_solved, losses, violations, binding, price, has_reactive_reserve)
     for name, columns in build_security_tables(network, policy, report).items():
         for column, values in columns.items():
             if not np.array_equal(values, tables[name][column], equal_nan=values.dtype.kind == "f"):

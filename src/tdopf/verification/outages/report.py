@@ -95,6 +95,7 @@ class SecurityReport:
     violations: LimitRows
     binding: LimitRows  # Their values are NaN if the outage has no power flow, or de-energises the element.
     binding_price: FloatArray
+    has_reactive_reserve: bool
 
 
 def get_excess_prices(policy: SecurityPolicy, kind: IntegerArray) -> FloatArray:
@@ -199,6 +200,7 @@ def summarize_security(
     penalties = np.zeros(len(limits))
     np.maximum.at(penalties, group, get_excess_prices(policy, violations.kind) * violations.excess)
     is_blackout = report.is_solved & (2 * report.losses[:, 0] > network.buses.in_service.sum())
+    reserve_cost = _compute_reactive_reserve_cost(network.generators, policy, generator_q_mvar)
     details = {
         "outage_count": len(report.outage),
         "unsolved_count": int(np.count_nonzero(~report.is_solved)),
@@ -209,7 +211,8 @@ def summarize_security(
         "unpriced_count": unpriced_count,
         "binding_outage_count": len(np.unique(binding.outage)),
         "penalty_cost": float(penalties.sum()),
-        "reactive_reserve_cost": _compute_reactive_reserve_cost(network.generators, policy, generator_q_mvar),
+        "has_reactive_reserve": report.has_reactive_reserve,
+        "reactive_reserve_cost": reserve_cost if report.has_reactive_reserve else 0.0,
     }
     if unpriced_count or details["unsolved_count"] or details["blackout_count"]:
         return SecuritySummary(SecurityStatus.UNRESOLVED, details)
@@ -218,6 +221,8 @@ def summarize_security(
 
 def _compute_reactive_reserve_cost(generators: Generators, policy: SecurityPolicy, q_mvar: FloatArray) -> float:
     rows = generators.in_service & np.isfinite(generators.q_min_mvar) & np.isfinite(generators.q_max_mvar)
+    if generators.q_per_p is not None:
+        rows &= np.isnan(generators.q_per_p)
     lowest, highest = generators.q_min_mvar[rows], generators.q_max_mvar[rows]
     distance_mvar = np.minimum(highest - q_mvar[rows], q_mvar[rows] - lowest).clip(min=0)
     used_mvar = (policy.reactive_reserve_fraction * (highest - lowest) - distance_mvar).clip(min=0)
