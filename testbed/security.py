@@ -10,6 +10,7 @@ from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import apply_post_outage_limits, select_outages
 from tdopf.model.shortage import subtract_shed_load
 from tdopf.solver.contingency.screening import OutageScreener
+from testbed.oracle.security import solve_secure_opf
 
 
 class NetworkScreening:
@@ -52,3 +53,14 @@ def evaluate_security(network, policy, solution):
         penalty += price * worst.sum()
         unpriced = table.excess[row_price[table.element] < 0.99 * price].max(initial=unpriced)
     return SecurityOutcome(penalty, unpriced, int((~findings.outages.is_converged).sum()))
+
+
+def solve_reference(network, policy, solution):
+    """Return the monolithic optimum near ``solution``, over the outages that have a power flow there."""
+    task, phasors = NetworkScreening(network, policy), {}
+
+    def keep_states(states):
+        phasors.update(zip(states.outage.tolist(), states.voltage_pu.copy(), strict=True))
+
+    OutageScreener(task.create_point(solution)).screen_outages(ScreeningQuery(task.outages), keep_states)
+    return solve_secure_opf(network, policy, solution, dict(sorted(phasors.items())))

@@ -29,7 +29,9 @@ def _define_polynomial(coefficient_count):
     )
 
 
-def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=False, shortage=None):
+def build_transmission_program(
+    network, feeder_bus_numbers, use_flow_variables=False, shortage=None, extra_variables=None
+):
     """The first rows are the active power balances of the buses in service, with the load on the right negated.
 
     Variable group ``boundary`` holds (bus voltage, MW, Mvar) of each feeder. Under the policy ``shortage``, ``shed``
@@ -59,6 +61,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
         shed=bus_count if shortage else 0,
         overload=network.branches.in_service.sum() if overload_price else 0,
         boundary=3 * len(feeder_bus_numbers),
+        **(extra_variables or {}),
     )
     variables = program.variables
     angle_bound = np.where(buses.is_reference, 0, np.inf)
@@ -72,8 +75,8 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     program.bound_variables("boundary", -np.inf, np.inf, np.tile([1, 0, 0], len(feeder_bus_numbers)))
 
     branch_indices = np.flatnonzero(network.branches.in_service)
-    own_bus, angle_difference, (flow_p, flow_q, squared_flow) = _apply_branch_equations(
-        program, network, branch_indices
+    own_bus, angle_difference, (flow_p, flow_q, squared_flow) = apply_branch_equations(
+        program, network, branch_indices, variables["voltage"], variables["angle"]
     )
     index_by_number = {number: index for index, number in enumerate(buses.number.tolist())}
     host = np.array([index_by_number[number] for number in feeder_bus_numbers], dtype=int)
@@ -240,9 +243,9 @@ def _add_cost(program, curves, in_service, power, epigraph):
     )
 
 
-def _apply_branch_equations(program, network, indices):
+def apply_branch_equations(program, network, indices, voltage, angle):
     """Return the bus, the angle difference and the flow expressions of all from ends, then of all to ends."""
-    branches, voltage, angle = network.branches, program.variables["voltage"], program.variables["angle"]
+    branches = network.branches
     series = 1 / (branches.resistance_pu[indices] + 1j * branches.reactance_pu[indices])
     total = series + 0.5j * branches.charging_pu[indices]
     tap = branches.tap_ratio[indices] * np.exp(1j * np.radians(branches.shift_deg[indices]))
