@@ -7,8 +7,10 @@ from datetime import datetime
 from functools import cached_property
 from typing import Any
 
+from tdopf.cpu import count_cores
 from tdopf.formats.forecast.initial_state import resolve_initial_state
 from tdopf.local.pool import LocalPool
+from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
@@ -35,6 +37,7 @@ class LocalSolver(LocalPool):
             load_result_kernels()
         super().__init__(grid, process_count, options)
         self._grid = grid
+        self.screening_pool = LocalScreeningPool(process_count or count_cores())
         self._solve_ids = itertools.count(1)
         self.warm_start: bytes | None = None  # Set it to None to make the next solve cold.
         self.initial_state = initial_state  # Set it to None to make the next case independent of the last result.
@@ -60,6 +63,7 @@ class LocalSolver(LocalPool):
         initial_state = record_elapsed_time(header.settings, self.initial_state, self._origin_time, case_time)
         resolved_state = resolve_initial_state(self.index, initial_state) if initial_state else None
         case = create_case(header, forecast or create_empty_forecast(header), resolved_state, identity)
+        case = case.attach_screening_pool(self.screening_pool)
         start_time = time.perf_counter()
         self.call_shards("begin_case", case.forecast.feeders)
         master = case.solve_master(self, self.warm_start, observe_iteration, self.options)

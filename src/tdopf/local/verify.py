@@ -22,12 +22,12 @@ from tdopf.formats.result.encoding import compute_initial_state_digest, compute_
 from tdopf.formats.result.excesses import decode_excesses
 from tdopf.formats.result.files import INITIAL_STATE_FILE, VIOLATIONS_FILE, read_result_directory
 from tdopf.local.forked_map import map_in_forks
+from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
-from tdopf.results.screening import SerialScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
@@ -97,7 +97,7 @@ def verify_result(
         del tables_by_feeder[check.feeder]
     transmission_check = verify_transmission(header, network, transmission)
     if (policy := header.settings.security) and transmission_check.solution and not transmission_check.violations:
-        screening = CaseScreening(header, forecast, policy, SerialScreeningPool())
+        screening = CaseScreening(header, forecast, policy, LocalScreeningPool(process_count))
         security = screening.verify_tables(transmission_check.solution, transmission, summary)
         transmission_check = security.add_to_check(transmission_check)
     expected_limits[""] = transmission_check.binding_limits

@@ -13,6 +13,8 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 
+_SHARD_SIZE_MIN = 1_000_000  # Outages times buses: about 30 ms, which is what a process needs to prepare a point.
+
 
 def _create_empty_pairs() -> IntegerArray:
     return np.zeros((0, 2), np.int64)
@@ -38,6 +40,11 @@ class ScreeningQuery:
         watched = self.watched_terminals, self.watched_buses
         terminals, buses = (pairs[np.isin(pairs[:, 0], outages)] for pairs in watched)
         return replace(self, outages=outages, watched_terminals=terminals, watched_buses=buses)
+
+    def list_shards(self, bus_count: int, max_shard_count: int) -> list[Self]:
+        """Return at least one shard. They are interleaved, because slow outages are often adjacent."""
+        count = min(max_shard_count, len(self.outages) * bus_count // _SHARD_SIZE_MIN, len(self.outages)) or 1
+        return [self.select_outages(self.outages[start::count]) for start in range(count)]
 
 
 @dataclass(frozen=True, slots=True)

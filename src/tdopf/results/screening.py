@@ -1,13 +1,13 @@
 """The screening of an operating point together with the release check of its states, in one process or in a pool."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import NamedTuple, Protocol
 
 from tdopf.model.contingency import OperatingPoint, list_outage_indices
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.screening import ScreeningFindings, ScreeningQuery, merge_findings
-from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.contingency.screening import OutageScreener, load_screening_kernels
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.verification.outages.states import OutageVerifier, StateFindings, merge_state_findings
 
@@ -31,10 +31,15 @@ class PointScreener:
         return OutageVerifier(self._point)
 
     def screen_outages(self, query: ScreeningQuery, is_checked: bool) -> Screening:
-        if not is_checked:
-            return Screening(self._screener.screen_outages(query), None)
-        check = self._verifier.start_check(query)
-        return Screening(self._screener.screen_outages(query, check.check_states), check.get_result())
+        *_, screening = self.iterate_screening(query, is_checked)
+        assert screening
+        return screening
+
+    def iterate_screening(self, query: ScreeningQuery, is_checked: bool) -> Iterator[Screening | None]:
+        """See ``OutageScreener.iterate_screening``."""
+        check = self._verifier.start_check(query) if is_checked else None
+        for findings in self._screener.iterate_screening(query, check.check_states if check else None):
+            yield Screening(findings, check.get_result() if check else None) if findings else None
 
 
 class SerialScreeningPool:
@@ -51,6 +56,7 @@ def merge_screenings(query: ScreeningQuery, parts: Sequence[Screening]) -> Scree
 
 def load_checked_screening_kernels() -> None:
     """Compile or load the kernels, which would otherwise block a process during its first screening."""
+    load_screening_kernels()
     network = build_minimal_network()
     point = OperatingPoint(network, solve_transmission(network).solution)
     PointScreener(point).screen_outages(ScreeningQuery(list_outage_indices(network)), is_checked=True)

@@ -1,31 +1,52 @@
-"""The distribution of outages over workers that fail in scripted ways."""
+"""The distribution of shards over workers that fail in scripted ways, in virtual time."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
-from tdopf.cluster.coordinator.screening.dispatch import BATCH_SIZE, dispatch_outages
+from tdopf.cluster.coordinator.screening.dispatch import HedgingRules, ShardDispatcher
 from tdopf.cluster.protocol.screening import ScreeningError
 from tdopf.cluster.transport.method import RemoteError, UnavailableError
-from tdopf.model.contingency import Outage
+from tests.support.simulated_cluster import run_in_virtual_time
 
-OUTAGES = [Outage(False, row) for row in range(5 * BATCH_SIZE + 3)]
-ERRORS = {"lost": UnavailableError("lost"), "faulty": RemoteError("ScreeningError", "outage branch.1: error")}
+SHARD_COUNT = 6
+RULES = HedgingRules(slack_seconds=0.2, first_reply_seconds=1.5)
+ERRORS = {"lost": UnavailableError("lost"), "faulty": RemoteError("ScreeningError", "the screening raised KeyError")}
+# The lost worker fails after the others have finished every other shard.
+SECONDS = {"lost": 0.35, "paused": 1000.0, "silent": 1000.0}
 
 
-def run_dispatch(*workers):
-    async def screen_batch(worker, outages):
-        await asyncio.sleep(0.05 if worker == "lost" else 0)  # Fails after the others have emptied the queue.
+def run_dispatch(*workers, shard_count=SHARD_COUNT, slow_shard=None, rules=RULES):
+    """Return the dispatcher, the calls of each shard and the duration."""
+    calls, outcome = Counter(), []
+
+    async def screen_shard(worker, shard):
+        calls[shard] += 1
+        await asyncio.sleep(5.0 if shard == slow_shard else SECONDS.get(worker, 0.05))
         if worker in ERRORS:
             raise ERRORS[worker]
-        return [outage.name for outage in outages]
+        return shard
 
-    return asyncio.run(dispatch_outages(OUTAGES, lambda: list(workers), screen_batch))
+    async def run_scenario():
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+
+        def list_workers():
+            return [worker for worker in workers if worker != "silent" or loop.time() < start_time + 0.1]
+
+        dispatcher = ShardDispatcher(shard_count, list_workers, screen_shard, rules)
+        assert await dispatcher.collect_results() == list(range(shard_count))
+        outcome.extend([dispatcher, calls, loop.time() - start_time])
+
+    run_in_virtual_time(run_scenario())
+    return outcome
 
 
 @pytest.mark.parametrize("workers", [["a"], ["a", "b"], ["lost", "a"], ["faulty", "a"], ["lost", "faulty", "a"]])
-def test_every_outage_is_screened_once_and_in_order(workers):
-    assert run_dispatch(*workers) == [outage.name for outage in OUTAGES]
+def test_every_shard_has_one_result_in_order(workers):
+    _, calls, _ = run_dispatch(*workers, rules=HedgingRules(10.0, 10.0))
+    assert calls.total() == SHARD_COUNT + len(ERRORS.keys() & workers)
 
 
 @pytest.mark.parametrize("workers", [[], ["lost"]])
@@ -35,5 +56,21 @@ def test_no_worker_is_a_transient_error(workers):
 
 
 def test_repeated_exception_fails_the_screening():
-    with pytest.raises(ScreeningError, match=r"outage branch\.1"):
+    with pytest.raises(ScreeningError, match=r"^the screening raised KeyError"):
         run_dispatch("faulty")
+
+
+@pytest.mark.parametrize(("shard_count", "expected_seconds"), [(SHARD_COUNT, 0.5), (1, 1.7)])
+def test_shard_of_a_paused_worker_is_hedged(shard_count, expected_seconds):
+    dispatcher, calls, seconds = run_dispatch("paused", "a", shard_count=shard_count)
+    assert (calls[0], dispatcher.hedge_count, dispatcher.slow_workers) == (2, 1, {"paused"})
+    assert seconds < expected_seconds
+
+
+def test_shard_of_a_silent_worker_is_hedged_without_delay():
+    assert run_dispatch("silent", "a", shard_count=1)[2] < 0.3
+
+
+def test_shard_that_is_slow_everywhere_does_not_occupy_every_worker():
+    dispatcher, calls, _ = run_dispatch(*"abcdefghijkl", slow_shard=0)
+    assert calls[0] == 4 and not dispatcher.slow_workers

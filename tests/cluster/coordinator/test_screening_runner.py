@@ -93,14 +93,14 @@ def test_lack_of_memory_is_not_stored_as_a_failed_screening():
 @pytest.mark.parametrize(("error", "expected_type"), [(MemoryError, MemoryError), (ValueError, ScreeningError)])
 @pytest.mark.parametrize("fails_at_creation", [False, True])
 def test_worker_does_not_blame_an_outage_for_its_lack_of_memory(monkeypatch, error, expected_type, fails_at_creation):
-    screener = mock.Mock(screen_outage=mock.Mock(side_effect=error))
+    screener = mock.Mock(iterate_screening=mock.Mock(side_effect=error))
     create_screener = mock.Mock(side_effect=error if fails_at_creation else None, return_value=screener)
-    monkeypatch.setattr(screening, "OutageScreener", create_screener)
-    monkeypatch.setattr(screening, "decode_value", mock.Mock())
+    monkeypatch.setattr(screening, "PointScreener", create_screener)
+    monkeypatch.setattr(screening, "decode_point", mock.Mock())
 
     async def screen_outage():
-        handler = screening.ScreeningHandler(mock.AsyncMock(), Scheduler(), BackgroundGate())
-        await handler.screen_outages(ScreeningRequest("point", [mock.Mock()]))
+        handler = screening.ScreeningHandler(Scheduler(), BackgroundGate())
+        await handler.screen_outages(ScreeningRequest((), [], mock.Mock(), False, None))
 
     with pytest.raises(expected_type):
         asyncio.run(screen_outage())

@@ -57,8 +57,8 @@ from tdopf.cluster.worker.study_replicas import StudyReplicaStore
 from tdopf.cluster.worker.study_sessions import StudySessions
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD, count_cores
 from tdopf.results.pipeline import load_result_kernels
+from tdopf.results.screening import load_checked_screening_kernels
 from tdopf.results.warm_starts import WarmStart
-from tdopf.solver.contingency.screening import load_screening_kernels
 from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10
@@ -113,7 +113,7 @@ class Worker:
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
             EXECUTE_WORK: self._execute_work,
             GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
-            SCREEN_OUTAGES: ScreeningHandler(self._blobs, self._scheduler, self._gate).screen_outages,
+            SCREEN_OUTAGES: ScreeningHandler(self._scheduler, self._gate).screen_outages,
             END_ATTEMPT: self._end_session,
         }
 
@@ -227,7 +227,7 @@ class Worker:
 def preload() -> None:
     load_kernels()
     load_result_kernels()
-    load_screening_kernels()
+    load_checked_screening_kernels()
 
 
 def _count_local_workers(context: NodeContext) -> int:

@@ -99,8 +99,7 @@ class LaneSolver:
             if not (active_count := np.count_nonzero(lanes.status)):
                 return
             take_step(network, self._factors, vectors, lanes)
-            if len(sources.curve_source):
-                update_limits(network, sources, vectors, lanes, controls.limits)
+            update_limits(network, sources, vectors, lanes, controls.limits)
             evaluate_mismatches(network, vectors, lanes)
             update_controls(vectors, lanes, controls, self._settings)
             self._work_counts["sweeps"] += 1

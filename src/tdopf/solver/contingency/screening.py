@@ -44,6 +44,14 @@ class OutageScreener:
 
     def screen_outages(self, query: ScreeningQuery, consume_states: StateConsumer | None = None) -> ScreeningFindings:
         """An outage's findings and state do not depend on the others. Each converged state is consumed once."""
+        *_, findings = self.iterate_screening(query, consume_states)
+        assert findings
+        return findings
+
+    def iterate_screening(
+        self, query: ScreeningQuery, consume_states: StateConsumer | None = None
+    ) -> Iterator[ScreeningFindings | None]:
+        """Yield None after each step, at which another screening may run, and then the findings."""
         outages, cases = self._builder.list_cases(np.sort(query.outages))
         states = consume_states and StateAssembler(self._point, self._builder.graph, cases, consume_states)
         is_solved, slack_pu, parts = ~cases.is_energised, np.zeros(len(cases.outage)), []
@@ -51,6 +59,9 @@ class OutageScreener:
             island = self._get_island(label)
             collector = FindingsCollector(self._point, island, cases, query)
             for finished in self._solve_cases(label, cases, is_solved):
+                yield None
+                if finished is None:
+                    continue
                 is_solved[finished.cases], slack_pu[finished.cases] = True, finished.slack_pu
                 collector.add_lanes(finished)
                 if states:
@@ -64,11 +75,15 @@ class OutageScreener:
         outages = replace(outages, is_converged=~np.isin(outages.outage, unsolved))
         if np.isin(cases.outage[is_solved & cases.is_energised], unsolved).any():
             # The findings in their other islands do not count, and must not displace other outages' candidates.
-            return replace(
-                self.screen_outages(query.select_outages(outages.outage[outages.is_converged])), outages=outages
+            for findings in self.iterate_screening(query.select_outages(outages.outage[outages.is_converged])):
+                yield findings and replace(findings, outages=outages)
+        else:
+            parts.append(
+                replace(
+                    create_empty_findings(), outages=outages, shortages=self._list_shortages(cases, slack_pu, is_solved)
+                )
             )
-        shortages = self._list_shortages(cases, slack_pu, is_solved)
-        return merge_findings(query, [*parts, replace(create_empty_findings(), outages=outages, shortages=shortages)])
+            yield merge_findings(query, parts)
 
     def screen_outage(self, outage: Outage) -> OutageResult:
         options, indices = self._options, np.array([get_outage_index(self._point.network, outage)])
@@ -107,8 +122,8 @@ class OutageScreener:
     def _fallback(self) -> FallbackSolver:
         return FallbackSolver(self._point, self._model, self._builder, self._options)
 
-    def _solve_cases(self, label: int, cases: Cases, is_solved: BoolArray) -> Iterator[FinishedLanes]:
-        """Yield the island's solutions, which the caller marks in ``is_solved``."""
+    def _solve_cases(self, label: int, cases: Cases, is_solved: BoolArray) -> Iterator[FinishedLanes | None]:
+        """Yield the island's solutions, which the caller marks in ``is_solved``, and None after a fallback."""
         island, is_member = self._get_island(label), cases.island == label
         if len(indices := np.flatnonzero(is_member & ~cases.is_inverted)):
             if label not in self._lane_solvers:
@@ -120,6 +135,7 @@ class OutageScreener:
                 voltage = allocate_lanes(np.float64, len(island.graph.bus), 2)
                 voltage[..., 0] = solution.voltage_pu[island.graph.bus].view(float).reshape(-1, 2)
                 yield FinishedLanes(np.zeros(1, np.int64), np.array([case]), np.array([solution.slack_pu]), voltage)
+            yield None
 
     def _list_shortages(self, cases: Cases, slack_pu: FloatArray, is_solved: BoolArray) -> ShortageTable:
         slack_mw = slack_pu * self._point.network.base_mva
@@ -135,4 +151,7 @@ def load_screening_kernels() -> None:
     network = build_minimal_network()
     flat, idle = np.ones(len(network.buses.number)), np.zeros(len(network.generators.bus_index))
     point = OperatingPoint(network, TransmissionSolution(flat, 0 * flat, 0 * flat, idle, idle, idle[:0], idle[:0]))
-    OutageScreener(point).screen_outage(Outage(False, 0))
+    screener, pairs = OutageScreener(point), np.zeros((1, 2), np.int64)
+    screener.screen_outages(ScreeningQuery(pairs[:, 0]), lambda _: None)
+    screener.compute_factors(pairs, pairs)
+    screener._fallback.solve_case(screener._builder.list_cases(pairs[0, :1])[1], 0)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from contextlib import closing
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
@@ -10,29 +11,33 @@ from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import CaseRecord, GridId
 from tdopf.cluster.coordinator.cases.process_faults import is_resource_error
-from tdopf.cluster.coordinator.screening.dispatch import dispatch_outages
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
+from tdopf.cluster.coordinator.screening.pool import ClusterScreeningPool
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.inputs.loader import InputLoader
-from tdopf.cluster.protocol.screening import SCREEN_OUTAGES, ScreeningRequest
-from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.codec import encode_value
 from tdopf.formats.result.contingencies import ContingencyReport, create_report
 from tdopf.formats.result.decoding import decode_transmission_solution
-from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, create_operating_point, list_outages
+from tdopf.model.contingency import (
+    OperatingPoint,
+    create_operating_point,
+    list_outage_indices,
+)
 from tdopf.model.ramps import remove_ramp_limits
 from tdopf.model.result_tables import list_solution_files
+from tdopf.model.screening import ScreeningQuery
+from tdopf.solver.contingency.report import list_outage_results
+from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS
 
 logger = logging.getLogger(__name__)
 
 _WATCH_TIMEOUT_SECONDS = 60.0
 _RETRY_SECONDS = 2.0
-_BATCH_TIMEOUT_SECONDS = 60.0
-_MAX_WORKER_COUNT = 64  # Each one fetches the operating point and analyzes its graph.
-_TRANSIENT_ERRORS = (EtcdError, StorageError, RpcError, CatalogError)
+_TRANSIENT_ERRORS = (EtcdError, StorageError, RpcError, CatalogError, WorkersUnavailableError)
 
 
 def _is_transient(error: Exception) -> bool:
@@ -87,9 +92,13 @@ class ScreeningRunner:
         start_time = time.monotonic()
         await self._services.priority.wait_for_forecasts()
         point = await self._load_operating_point(case)
-        screen_batch = partial(self._screen_batch, await self._services.blobs.put(encode_value(point)))
-        results = await dispatch_outages(list_outages(point.network), self._list_workers, screen_batch)
         await self._services.priority.wait_for_forecasts()
+        options, outages = DEFAULT_CONTINGENCY_OPTIONS, list_outage_indices(point.network)
+        query = ScreeningQuery(outages, options.reported_overload, options.reported_voltage_excess_pu)
+        with closing(ClusterScreeningPool(self._services.membership, work_class=None)) as pool:
+            findings = (await asyncio.to_thread(pool.screen_outages, point, query, False)).findings
+        await self._services.priority.wait_for_forecasts()
+        results = await asyncio.to_thread(list_outage_results, point, findings)
         return await asyncio.to_thread(create_report, results, time.monotonic() - start_time)
 
     async def _load_operating_point(self, case: CaseRecord) -> OperatingPoint:
@@ -98,13 +107,3 @@ class ScreeningRunner:
         files = {name: await self._catalog.read_result_file(case, name) for name in list_solution_files(header)}
         solution = await asyncio.to_thread(decode_transmission_solution, header, files)
         return create_operating_point(header, remove_ramp_limits(forecast), solution)
-
-    def _list_workers(self) -> list[str]:
-        membership = self._services.membership
-        demoted = membership.get_demoted_workers()
-        return sorted(membership.reachable_workers - demoted or membership.reachable_workers)[:_MAX_WORKER_COUNT]
-
-    async def _screen_batch(self, point: BlobRef, worker: str, outages: list[Outage]) -> list[OutageResult]:
-        await self._services.priority.wait_for_forecasts()
-        request = ScreeningRequest(point, outages)
-        return await self._services.membership.call_node(worker, SCREEN_OUTAGES, request, _BATCH_TIMEOUT_SECONDS)
