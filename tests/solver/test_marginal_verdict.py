@@ -1,4 +1,4 @@
-"""A stalled strict diagnosis gives no verdict for a violation that is smaller than its own boundary mismatch."""
+"""A stalled second diagnosis gives no verdict for a violation that is smaller than its own boundary mismatch."""
 
 import subprocess
 import sys
@@ -37,8 +37,8 @@ def solve_marginal_interval(tmp_path_factory):
 
 
 def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasible(solve_marginal_interval, monkeypatch):
-    """See journal/marginal-verdict-of-seed-9504.md. The five failing runs between the diagnoses are omitted."""
-    monkeypatch.setattr(starts.Starts, "__iter__", lambda _: iter([starts.Start.WARM, starts.Start.RELAXED]))
+    """See journal/marginal-verdict-of-seed-9504.md. The failing runs between the diagnoses are omitted."""
+    monkeypatch.setattr(starts.Starts, "__iter__", lambda _: iter([starts.Start.WARM]))
     with pytest.raises(ConvergenceError):
         solve_marginal_interval()
 

@@ -18,15 +18,15 @@ def solve_load_scales(directory, load_kw, voltage_pu, scales):
 
 
 @pytest.mark.parametrize("scale", [1.02, 0.98, 0.5])
-def test_warm_run_converges_after_a_rescaled_result(tmp_path, scale):
+def test_warm_run_converges_after_a_result_at_the_prices_of_an_excess(tmp_path, scale):
     first, second = solve_load_scales(tmp_path, 300, 0.92, (1, scale))
-    assert first["solve_path"][-1].startswith("rescaled:converged")
+    assert first["solve_path"][-1].startswith("tightened:converged")
     assert second["warm_started"]
     assert second["master_iterations"] <= 40
 
 
 @pytest.mark.parametrize(("load_kw", "voltage_pu"), [(3, 0.93), (5, 0.905), (83, 0.93), (300, 0.905)])
-def test_rescaled_run_follows_the_diagnosis_and_converges(tmp_path, load_kw, voltage_pu):
+def test_first_run_after_the_diagnosis_converges(tmp_path, load_kw, voltage_pu):
     (summary,) = solve_load_scales(tmp_path, load_kw, voltage_pu, [1])
-    assert [entry.split(":")[0] for entry in summary["solve_path"]] == ["cold", "diagnosis", "rescaled"]
+    assert [entry.split(":")[0] for entry in summary["solve_path"]] == ["cold", "diagnosis", "tightened"]
     assert summary["master_iterations"] <= 150

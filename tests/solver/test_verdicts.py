@@ -386,10 +386,10 @@ def test_collapsed_feeder_is_the_cause(tmp_path, properties, scales):
 
 @pytest.mark.parametrize(("load_mw", "expected_reason"), [(40, "the limits can hold"), (60, r"^infeasible: bus\.2")])
 def test_search_with_backtracking_gives_the_reason_if_the_others_fail(tmp_path, monkeypatch, load_mw, expected_reason):
-    def fail_without_backtracking(iterate, *arguments):
+    def fail_without_backtracking(iterate, *arguments, **options):
         if not iterate.options.search_rejection_limit:
             raise ConvergenceError("did not converge")
-        return diagnosis.diagnose_case(iterate, *arguments)
+        return diagnosis.diagnose_case(iterate, *arguments, **options)
 
     monkeypatch.setattr(verdict, "diagnose_case", fail_without_backtracking)
     network = create_radial_network(tmp_path, 50, load_mw)

@@ -20,6 +20,7 @@ from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.loop import Observer
+from tdopf.solver.master.path import Outcome, SolvePath
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.constraints.angles import AngleLimits
@@ -29,6 +30,7 @@ from tdopf.solver.transmission.report import list_violated_limits
 from tdopf.solver.transmission.start import compute_reactive_peak_dispatch, mirror_dispatch
 
 _QUOTED_COUNT = 3
+_MIRRORED_STAGE = "mirrored_diagnosis"
 _SEARCH_ATTEMPT_LIMIT = 2
 _AREA_LIMIT = 4  # Of the areas whose flows are reversed one after another.
 _FURTHER_SEARCH_LIMIT = 3  # Each finds causes that are at least ten times smaller than the last one's.
@@ -63,24 +65,31 @@ class Verdict(NamedTuple):
 def _find_certificate(
     iterate: CoupledIterate,
     observe: Observer | None,
+    stage: str,
     dispatch: FloatArray | None,
     barrier: float | None = None,
     limit_softness_ratio: float = 1.0,
     *,
     ignores_feeder_limits: bool = False,
 ) -> Certificate | None:
-    """Run ``minimize_violations``, and repeat it from its own dispatch if a branch's angle difference exceeds pi.
+    """Run ``minimize_violations`` as ``stage``, and repeat it from its own dispatch if an angle difference exceeds pi.
 
     Flows are periodic in the angles but angle limits are not, so such a point is a spurious local minimum.
     """
     for _ in range(_SEARCH_ATTEMPT_LIMIT):
-        certificate = minimize_violations(
-            iterate, observe, dispatch, barrier, limit_softness_ratio, ignores_feeder_limits=ignores_feeder_limits
-        )
+        try:
+            certificate = minimize_violations(
+                iterate, observe, dispatch, barrier, limit_softness_ratio, ignores_feeder_limits=ignores_feeder_limits
+            )
+        except ConvergenceError:
+            iterate.path.record_stage(stage, Outcome.FAILED)
+            raise
         end_angles = iterate.master.angle[iterate.problem.formulation.terminal_bus].reshape(-1, 2)
         differences = np.ptp(end_angles[iterate.problem.constraints.get_family(AngleLimits)[0].terminal >> 1], axis=1)
         if not certificate or (differences <= np.pi).all():
+            iterate.path.record_stage(stage, Outcome.INFEASIBLE if certificate else Outcome.FEASIBLE)
             return certificate
+        iterate.path.record_stage(stage, Outcome.REJECTED)
         dispatch = iterate.master.generation[:, 0].copy()
     raise ConvergenceError("did not converge: the least violation has an angle difference above 180 degrees")
 
@@ -90,6 +99,7 @@ def diagnose_case(
     observe: Observer | None = None,
     dispatch: FloatArray | None = None,
     *,
+    stage: str = "diagnosis",
     ignores_feeder_limits: bool = False,
 ) -> Verdict | None:
     """Move ``iterate`` to a feasible point and return None, or return the verdict that names the causes.
@@ -97,7 +107,7 @@ def diagnose_case(
     The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
     """
     find_certificate = partial(_find_certificate, iterate, observe, ignores_feeder_limits=ignores_feeder_limits)
-    if not (certificate := find_certificate(dispatch)):
+    if not (certificate := find_certificate(stage, dispatch)):
         return None
     is_unreachable = (iterate.diagnosis_voltages > 0) & (
         certificate.feeder_violations > iterate.options.feasibility_tolerance
@@ -105,7 +115,7 @@ def diagnose_case(
     if is_unreachable.any():  # A feeder that is beyond its emergency limits by itself gets the best voltage there is.
         voltages = iterate.master.voltage[iterate.attachment.bus_index]
         iterate.diagnosis_voltages = np.where(is_unreachable, voltages, iterate.diagnosis_voltages)
-        if not (certificate := find_certificate(dispatch)):
+        if not (certificate := find_certificate(stage, dispatch)):
             return None
     options, verdict = iterate.options, _build_verdict(iterate, certificate)
     # A large surplus needs further losses of more than the 1 pu that loss_gain counts.
@@ -118,7 +128,7 @@ def diagnose_case(
             break
         dispatch = mirror_dispatch(iterate.problem, iterate.master, is_regional=is_regional)
         try:
-            if not (certificate := find_certificate(dispatch, barrier)):
+            if not (certificate := find_certificate(_MIRRORED_STAGE, dispatch, barrier)):
                 return None
         except ConvergenceError:
             break
@@ -128,7 +138,7 @@ def diagnose_case(
         return None
     if (dispatch := compute_reactive_peak_dispatch(iterate.problem, first_point)) is not None:
         with suppress(ConvergenceError):
-            if not (certificate := find_certificate(dispatch, options.local_search_barrier)):
+            if not (certificate := find_certificate("curve_peaks", dispatch, options.local_search_barrier)):
                 return None
             if certificate.penalty < verdict.certificate.penalty and certificate.is_conclusive(
                 options.certificate_margin
@@ -144,7 +154,7 @@ def diagnose_collapse(iterate: CoupledIterate, observe: Observer | None) -> Verd
 
     ``iterate.assumes_collapse`` must be set.
     """
-    if not (certificate := _find_certificate(iterate, observe, None)):
+    if not (certificate := _find_certificate(iterate, observe, "collapse_test", None)):
         return None
     penalties, names = certificate.feeder_penalties, iterate.attachment.feeder_names
     indices = np.argsort(-penalties, kind="stable")[: np.count_nonzero(penalties > certificate.barrier_penalty)]
@@ -166,7 +176,9 @@ def diagnose_collapse(iterate: CoupledIterate, observe: Observer | None) -> Verd
 
 
 def _search_mirrored_dispatches(
-    iterate: CoupledIterate, point: MasterIterate, find_certificate: Callable[[FloatArray, float], Certificate | None]
+    iterate: CoupledIterate,
+    point: MasterIterate,
+    find_certificate: Callable[[str, FloatArray, float], Certificate | None],
 ) -> bool:
     """Return whether a search that stays near its start finds a feasible point, at which it leaves ``iterate``.
 
@@ -182,7 +194,8 @@ def _search_mirrored_dispatches(
                 continue
             reversed_buses.add(bus)
         with suppress(ConvergenceError):
-            if not find_certificate(mirror_dispatch(iterate.problem, point, is_regional=is_regional), barrier):
+            dispatch = mirror_dispatch(iterate.problem, point, is_regional=is_regional)
+            if not find_certificate(_MIRRORED_STAGE, dispatch, barrier):
                 return True
             starts.append((iterate.master, True))
     return False
@@ -217,7 +230,10 @@ def complete_verdict(
     involves_feeders = not has_priced_limits and (verdict.joint_error or any(error.violations))
     if is_violated and involves_feeders and not verdict.ignores_feeder_limits:
         with suppress(ConvergenceError):
-            if own_verdict := diagnose_case(iterate, observe, verdict.dispatch, ignores_feeder_limits=True):
+            own_verdict = diagnose_case(
+                iterate, observe, verdict.dispatch, stage="network_causes", ignores_feeder_limits=True
+            )
+            if own_verdict:
                 own_error = complete_verdict(iterate, observe, own_verdict, has_priced_limits=has_priced_limits)
                 if isinstance(own_error, InfeasibleError) and (limits := own_error.violations.get("")):
                     return _set_transmission_limits(error, limits)
@@ -257,7 +273,13 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
         ratio = fraction**2 * share * first.balance_penalty / first.limit_penalty
         with suppress(ConvergenceError):
             second = _find_certificate(
-                iterate, observe, verdict.dispatch, None, ratio, ignores_feeder_limits=verdict.ignores_feeder_limits
+                iterate,
+                observe,
+                "amounts",
+                verdict.dispatch,
+                None,
+                ratio,
+                ignores_feeder_limits=verdict.ignores_feeder_limits,
             )
             if not second:
                 return ConvergenceError("did not converge: the first run failed, but the limits can hold")
@@ -304,7 +326,7 @@ def add_independent_causes(
             iterate.assumes_collapse = previous.assumes_collapse
             iterate.diagnosis_voltages = previous.diagnosis_voltages
             certificate = _find_certificate(
-                iterate, observe, verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits
+                iterate, observe, "further_causes", verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits
             )
             if not certificate or not certificate.is_conclusive(options.certificate_margin):
                 break
@@ -343,15 +365,20 @@ def is_feasible(
     pool: FeederPool,
     options: SolverOptions,
     shortage: ShortagePolicy | None = None,
+    path: SolvePath | None = None,
 ) -> bool:
     """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
     iterate = CoupledIterate(
         MasterProblem(network, options).permit_shortage(shortage),
         Attachment(network, feeder_names, feeder_bus_numbers),
         pool,
+        path,
     )
     with suppress(ConvergenceError):
-        return iterate.path.repeat_after_state_loss("ramp_test", partial(diagnose_case, iterate)) is None
+        return (
+            iterate.path.repeat_after_state_loss("ramp_test", partial(diagnose_case, iterate, stage="ramp_test"))
+            is None
+        )
     return False
 
 

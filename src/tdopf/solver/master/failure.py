@@ -10,7 +10,6 @@ from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.device_recovery import find_failing_feeders
 from tdopf.solver.master.load_sides import find_feeders_near_band
 from tdopf.solver.master.recovery import has_new_negative_prices
-from tdopf.solver.transmission.problem import MasterPoint
 from tdopf.solver.transmission.start import mirror_dispatch
 
 
@@ -18,21 +17,18 @@ class Failure(NamedTuple):
     error: ConvergenceError
     prices: FloatArray  # [bus, (P, Q)], scaled for a cost weight of 1.
     is_failing: BoolArray  # Per feeder; see ``find_failing_feeders``.
-    has_loads_near_band: bool  # In a failing feeder.
+    is_near_band: BoolArray  # Per feeder; see ``find_feeders_near_band``.
     mirrored_dispatch: FloatArray | None  # Only after negative prices.
-    scarcity_point: MasterPoint | None  # The run's last point, if it is finite and has a price above scarcity_price.
 
 
 def assess_failure(iterate: CoupledIterate, error: ConvergenceError) -> Failure:
     options, master = iterate.options, iterate.master
     prices = master.y / iterate.weights.cost
     has_negative_prices = has_new_negative_prices(prices, np.zeros_like(prices), options)
-    has_scarcity_prices = abs(prices).max() > options.scarcity_price and np.isfinite(iterate.residuals.primal)
     return Failure(
         error,
         prices,
         find_failing_feeders(iterate.replies, iterate.attachment.bus_index, master.voltage, options),
-        bool(find_feeders_near_band(iterate).any()),
+        find_feeders_near_band(iterate),
         mirror_dispatch(iterate.problem, master) if has_negative_prices else None,
-        iterate.point if has_scarcity_prices else None,
     )

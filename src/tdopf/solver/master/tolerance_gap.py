@@ -1,7 +1,7 @@
-"""Cases that are infeasible by about as little as the diagnosis tolerates; see journal/edge-of-feasibility.md.
+"""The second diagnosis of a case without a verdict, as pure functions; see journal/edge-of-feasibility.md.
 
-No run converges on them, however small the violation, because the multipliers diverge. A diagnosis with a stiffer
-penalty gives most of them a verdict. For the rest, the last run relaxes the constraints that conflict.
+No run converges on a case that is infeasible by as little as the first diagnosis tolerates, because the multipliers
+diverge. A stiffer penalty gives it a verdict.
 """
 
 from dataclasses import replace
@@ -10,24 +10,25 @@ import numpy as np
 
 from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.transmission.constraints.catalog import Constraints
-from tdopf.solver.transmission.constraints.family import SoftFamily
-from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, compute_max_norm
 from tdopf.solver.units import PRICE_SCALE
 
 
-def restrict_feasibility_tolerance(options: SolverOptions) -> SolverOptions:
-    return replace(options, feasibility_tolerance=options.strict_feasibility_tolerance)
+def tighten_diagnosis(options: SolverOptions, *, has_feasible_point: bool) -> SolverOptions:
+    """Without a feasible point it also rejects steps as a run does, since full ones can cycle at a gross violation."""
+    rejection_limit = options.search_rejection_limit if has_feasible_point else options.rejection_limit
+    return replace(
+        options, feasibility_tolerance=options.strict_feasibility_tolerance, search_rejection_limit=rejection_limit
+    )
 
 
-def is_marginal_violation(certificate: Certificate, bus_count: int, options: SolverOptions) -> bool:
-    """Return whether ``certificate`` agrees with a point within ``feasibility_tolerance``, or is of another minimum.
+def is_marginal_violation(certificate: Certificate, bus_count: int, tolerance: float) -> bool:
+    """Return whether ``certificate`` agrees with a point within ``tolerance``, or is of another minimum.
 
     A stricter search can concentrate the tolerated imbalances in P and Q of all buses at one bus or in one feeder.
     """
     total_imbalance = certificate.master_penalty / PRICE_SCALE  # The slope of the master's Huber penalty.
     largest = max(total_imbalance, certificate.feeder_violations.max(initial=0.0))
-    return bool(largest <= 2 * bus_count * options.feasibility_tolerance)
+    return bool(largest <= 2 * bus_count * tolerance)
 
 
 def is_violation_within_mismatch(certificate: Certificate, options: SolverOptions) -> bool:
@@ -41,24 +42,3 @@ def is_violation_within_mismatch(certificate: Certificate, options: SolverOption
     if penalties.max(initial=-np.inf) <= certificate.master_penalty:
         return False
     return bool(certificate.feeder_violations[penalties.argmax()] < certificate.boundary_mismatch)
-
-
-def shift_constraints(point: MasterPoint, options: SolverOptions) -> MasterProblem:
-    """Return the whole problem with each load and branch limit relaxed in proportion to its multiplier at ``point``.
-
-    Diverging multipliers are proportional to the least violations. No shift exceeds half of ``feasibility_tolerance``
-    in per unit, so a result passes the release check against the original constraints.
-    """
-    problem, prices = point.problem, point.iterate.y
-    model, duals = problem.formulation, np.zeros(len(problem.is_selected))
-    duals[problem.is_selected] = point.iterate.z
-    largest_shift = options.feasibility_tolerance / 2
-    scale = largest_shift / compute_max_norm(prices)
-    constraints = Constraints(
-        family.widen_limits(np.minimum(scale * duals[rows] / family.compute_row_scales(), largest_shift))
-        if isinstance(family, SoftFamily)
-        else family
-        for family, rows in problem.all_constraints
-    )
-    load = model.load - scale * (prices[:, 0] + 1j * prices[:, 1])
-    return problem.replace_formulation(model._replace(load=load), constraints)
