@@ -290,9 +290,9 @@ def fail_runs(monkeypatch, failure_count, feeder_index):
     load_kernels()  # This solves a grid too.
     runs, follow_central_path = [], run.follow_central_path
 
-    def run_then_fail(iterate, strategy, *arguments):
+    def run_then_fail(iterate, strategy, *arguments, **options):
         runs.append(strategy)
-        follow_central_path(iterate, strategy, *arguments)
+        follow_central_path(iterate, strategy, *arguments, **options)
         if len(runs) <= failure_count:
             if feeder_index is not None:
                 iterate.replies[feeder_index, Reply.PRIMAL_RESIDUAL] = 1e-2
