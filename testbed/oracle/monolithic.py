@@ -213,4 +213,5 @@ def _extract_transmission_solution(network, program, x, multipliers):
         dc_line_power=network.dc_lines
         and np.append(values["dc_p"], values["dc_q"]).reshape(4, -1).T * [-1, 1, 1, 1] * network.base_mva,
         shed_mva=shed_mva,
+        reserve_mw=network.reserves and values["reserve"],
     )

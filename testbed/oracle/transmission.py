@@ -58,6 +58,8 @@ def build_transmission_program(
         dc_epigraph=0 if lines is None else len(_list_segments(lines.cost, lines.in_service)[1]),
         flow_p=flow_count,
         flow_q=flow_count,
+        reserve=generator_count if network.reserves else 0,
+        shortfall=len(network.reserves.names) if network.reserves else 0,
         shed=bus_count if shortage else 0,
         overload=network.branches.in_service.sum() if overload_price else 0,
         boundary=3 * len(feeder_bus_numbers),
@@ -128,11 +130,38 @@ def build_transmission_program(
             sparse.csr_array(np.full((1, len(unit.generator_index)), base_mva)) @ variables["p"][unit.generator_index]
         )
         program.add_constraints(total_mw, lower=unit.p_min_mw, upper=unit.p_max_mw)
+    if network.reserves:
+        _add_reserves(program, network)
+    if interfaces := network.interfaces:
+        members = (interfaces.interface_index, interfaces.branch_index)
+        shape = len(interfaces.names), len(network.branches.in_service)
+        summands = sparse.csr_array((base_mva * interfaces.sign, members), shape)[:, branch_indices]
+        flow_mw = summands @ flow_p[: len(branch_indices)]
+        program.add_constraints(flow_mw, lower=interfaces.flow_min_mw, upper=interfaces.flow_max_mw)
     if lines is not None:
         _add_dc_lines(program, lines, base_mva)
     for name, curves in cost_curves.items():
         _add_cost(program, curves, generators.in_service, variables[name] * base_mva, variables[f"{name}_epigraph"])
     return program
+
+
+def _add_reserves(program, network):
+    """The variables ``reserve`` and ``shortfall`` are in MW."""
+    reserves, generators = network.reserves, network.generators
+    reserve_mw, shortfall_mw = program.variables["reserve"], program.variables["shortfall"]
+    is_offered, price = generators.in_service & reserves.is_member.any(axis=0), reserves.shortfall_price_per_mwh
+    program.bound_variables("reserve", 0, np.where(is_offered, reserves.max_mw, 0))
+    program.bound_variables("shortfall", 0, np.inf if price else 0)
+    program.add_cost(reserves.cost_per_mwh, reserve_mw)
+    program.add_cost(price or 0.0, shortfall_mw)
+    zone_mw = sparse.csr_array(reserves.is_member.astype(float)) @ reserve_mw
+    program.add_constraints(zone_mw, shortfall_mw, lower=reserves.requirement_mw, upper=np.inf)
+    total_mw, rows = network.base_mva * program.variables["p"] + reserve_mw, np.flatnonzero(is_offered)
+    capacity_mw = generators.p_max_mw if reserves.capacity_mw is None else reserves.capacity_mw
+    program.add_constraints(total_mw[rows], lower=-np.inf, upper=capacity_mw[rows])
+    for unit in generators.unit_ranges or ():
+        ones = sparse.csr_array(np.ones((1, len(unit.generator_index))))
+        program.add_constraints(ones @ total_mw[unit.generator_index], lower=-np.inf, upper=unit.p_max_mw)
 
 
 def _add_shedding(program, buses, shortage):

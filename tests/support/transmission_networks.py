@@ -4,7 +4,17 @@ from dataclasses import fields, replace
 
 import numpy as np
 
-from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork, UnitRange
+from tdopf.model.transmission import (
+    Branches,
+    Buses,
+    CostCurves,
+    DcLines,
+    Generators,
+    Interfaces,
+    Reserves,
+    TransmissionNetwork,
+    UnitRange,
+)
 
 BUS_COUNT = 12
 LEAF_BUS = 11
@@ -212,6 +222,21 @@ def _define_update(table_name, rows, **values):
     return lambda network: update_rows(network, table_name, rows, **values)
 
 
+def add_reserves(network, requirement_mw=(250.0, 90.0), **fields):
+    """Add a zone of all but the last generator, and a nested one of the first two."""
+    is_member = np.arange(len(GENERATOR_BUSES)) < np.array([[4], [2]])
+    cost_per_mwh, max_mw = np.array([1.0, 2.5, 3.0, 4.5, 0.0]), np.array([np.inf, 70, 80, 60, 99])
+    reserves = Reserves(("system", "west"), np.array(requirement_mw), is_member, cost_per_mwh, max_mw)
+    return replace(network, reserves=replace(reserves, **fields))
+
+
+def add_interfaces(network, flow_min_mw=(-np.inf, -20.0, -500.0), flow_max_mw=(45.0, 300.0, np.inf)):
+    """Add three parallel branches of which one is reversed, a cut with a transformer, and one more of those three."""
+    members = np.array([(0, 1, 1), (0, 15, 1), (0, 16, -1), (1, 3, -1), (1, 13, 1), (1, 12, -1), (2, 15, 1)], np.int32)
+    limits = np.array(flow_min_mw), np.array(flow_max_mw)
+    return replace(network, interfaces=Interfaces(("north", "2", "idle"), *limits, *members.T[:2], members[:, 2] * 1.0))
+
+
 NETWORK_VARIANTS = {
     "base": lambda network: network,
     "quartic_costs": add_quartic_costs,
@@ -234,6 +259,9 @@ NETWORK_VARIANTS = {
     ),
     "units_with_polygons": lambda network: add_dc_lines(add_piecewise_costs(add_units(add_polygons(network)))),
     "voltage_dependent_limits": add_voltage_dependent_limits,
+    "reserves": add_reserves,
+    "reserves_of_units": lambda network: add_reserves(add_piecewise_costs(add_units(network)), (100.0, 30.0)),
+    "interfaces": add_interfaces,
     "dc_island": supply_leaf_by_dc_line,
     "concave_cost": _define_update("generators", 2, cost_polynomial=[0, 25, -0.01]),
     "outages": lambda network: add_outages(add_piecewise_costs(network)),

@@ -13,11 +13,12 @@ from tdopf.solver.transmission.refinement import refine_direction
 from tdopf.solver.transmission.start import build_cold_start
 from testbed.shortages import add_emergency_ratings
 from tests.support.bordered_rows import add_random_rows
-from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
+from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, add_reserves, create_network
 
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
 VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
 VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons", "voltage_dependent_limits"]
+VARIANTS += ["reserves", "reserves_of_units", "interfaces", "shortage of reserves"]
 VARIANTS += ["current_limits", "shortage of base", "shortage of current_limits", "shortage of dc_lines"]
 BORDERED_VARIANTS = ["base", "all_generator_features", "dc_lines", "units_with_polygons", "voltage_dependent_limits"]
 VARIANTS += [f"bordered {variant}" for variant in [*BORDERED_VARIANTS, "fixed_generators", "shortage of base"]]
@@ -40,6 +41,7 @@ def create_problem(variant):
     network = NETWORK_VARIANTS[variant.removeprefix("shortage of ")](create_network())
     if variant in NETWORK_VARIANTS:
         return MasterProblem(network)
+    network = add_reserves(network, shortfall_price_per_mwh=12.0) if network.reserves else network
     policy = ShortagePolicy(100.0, branch_overload_price_per_mvah=50.0)
     return MasterProblem(add_emergency_ratings(network, 1.2)).permit_shortage(policy)
 
