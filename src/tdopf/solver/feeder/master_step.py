@@ -20,7 +20,7 @@ def follow_master(arrays: PackedArrays, barrier: float, parameters: FloatArray, 
 
     ``parameters`` has the fields of ``AdvanceParameters``, and ``request`` the columns of ``Request``.
     """
-    _, master_length, final_weight, overshoot, step_limit = parameters
+    _, master_length, final_weight, overshoot, step_limit, _ = parameters
     step_voltage, marginal_p_step, marginal_q_step, voltage, p, q, network_compliance = request
     length, _ = compute_step(arrays, barrier, step_voltage, complex(marginal_p_step, marginal_q_step), overshoot)
     scalars, boundary = (

@@ -119,7 +119,7 @@ def has_excesses_near_band(iterate: CoupledIterate) -> bool:
     if weight <= options.scarcity_cost_weight and abs(iterate.master.y).max() > weight * options.scarcity_price:
         return False
     port_counts = iterate.replies[iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT]
-    return bool(port_counts.any())
+    return bool(len(port_counts) and port_counts.all())
 
 
 def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> bool:

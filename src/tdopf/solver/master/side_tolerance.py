@@ -1,0 +1,23 @@
+"""How far the feeders choose the sides of their loads' jumps by themselves, as a pure function."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.protocol import NO_SIDE_DECISIONS, Reply
+
+
+def choose_largest_side_cost(
+    replies: FloatArray, bus_index: IndexArray, barrier: float, scaled_cost: float, options: SolverOptions
+) -> float:
+    """Return ``AdvanceParameters.largest_side_cost`` for a step toward ``barrier``.
+
+    If other sides might remove every excess, only the master's search may choose them, whatever the gain in cost.
+    """
+    if not scaled_cost or barrier > options.decision_barrier or replies[:, Reply.RELAXED_DEVICE_COUNT].any():
+        return NO_SIDE_DECISIONS
+    exceeded_buses = bus_index[replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0]
+    has_sides = replies[:, [Reply.BAND_PORT_COUNT, Reply.CONFINED_PORT_COUNT]].any(axis=1)
+    if len(exceeded_buses) and np.isin(exceeded_buses, bus_index[has_sides]).all():
+        return 0.0
+    return options.side_search_gain * abs(scaled_cost)
