@@ -5,6 +5,7 @@ confines such a load to the side of its band, by a voltage bound. If that is exp
 search of all sides.
 """
 
+import os
 from collections.abc import Callable
 from enum import IntEnum
 from typing import NamedTuple, Self
@@ -61,12 +62,12 @@ def find_jump_ports(formulation: Formulation, subproblem: Subproblem, band_dista
     return rows[: list_ports_on_jumps(subproblem.arrays, formulation.discontinuous_ports, band_distance_pu, rows)]
 
 
-def find_band_ports(formulation: Formulation, subproblem: Subproblem) -> IndexArray:
+def find_band_ports(formulation: Formulation, subproblem: Subproblem, sides: LoadSides) -> IndexArray:
     """Return the rows of ``find_jump_ports`` that ``LoadSide.BAND`` confines."""
     smallest_pu, largest_pu = formulation.options.band_distance_range_pu
     excess_pu = -float(subproblem.evaluate_limits()[subproblem.hard_count :].min(initial=0.0))
     rows = find_jump_ports(formulation, subproblem, min(smallest_pu + excess_pu, largest_pu))
-    return rows if len(rows) or len(formulation.confined_ports) else find_jump_ports(formulation, subproblem, largest_pu)
+    return rows if len(rows) or len(sides.ports) else find_jump_ports(formulation, subproblem, largest_pu)
 
 
 def estimate_confinement_cost(formulation: Formulation, subproblem: Subproblem) -> float:
@@ -122,7 +123,7 @@ def _compare_with_band(
     formulation: Formulation, subproblem: Subproblem, sides: LoadSides, set_sides: SideSetter, compliance: float
 ) -> None:
     """Confine the loads near their band to it, if its power flow is cheaper with the network's quadratic model."""
-    if not len(rows := find_band_ports(formulation, subproblem)):
+    if not len(rows := find_band_ports(formulation, subproblem, sides)):
         return
     state, barrier, options = subproblem.export_state(), float(subproblem.scalars["barrier"]), subproblem.options
     sides, (cost, voltage, gradient) = sides._replace(phase=SidePhase.BAND_TRIED), _measure_cost(subproblem)
@@ -131,6 +132,7 @@ def _compare_with_band(
     trial_cost, trial_voltage, trial_gradient = _measure_cost(trial)
     network_cost = (gradient + trial_gradient) / 2 * (voltage - trial_voltage)
     error = max(trial.scalars["violation"], trial.scalars["primal_residual"])
+    if os.environ.get('DBG'): print('BAND', round(subproblem.size_mva,4), len(sides.ports), len(rows), f'{(trial_cost-cost)/subproblem.price_scale:.1f} {network_cost/subproblem.price_scale:.1f} {error/barrier:.0f} {barrier:.0e}', flush=True)
     if not (trial_cost + network_cost < cost and error <= options.feeder_level_tolerance * barrier):
         factorization_count = float(trial.scalars["factorization_count"])
         (subproblem := set_sides(sides)).import_state(state)

@@ -1,7 +1,7 @@
-"""The runs that move loads off the jumps of their models; see journal/load-between-sides-of-a-jump.md.
+"""The master's searches among the sides of loads' jumps; see journal/load-between-sides-of-a-jump.md.
 
-A run lets a load on a jump draw any power between the two sides, which its model does not. Each such load is then
-confined to one side by a voltage bound, and the run continues.
+Feeders normally confine their loads within the run; see feeder/load_sides.py. These further runs serve the feeders that
+have deferred that choice, a result whose every excess may be due to a side, and a failed run.
 """
 
 import math
@@ -17,7 +17,8 @@ from tdopf.solver.master.device_recovery import find_failing_feeders
 from tdopf.solver.master.holding import compute_total_cost
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
-from tdopf.solver.master.search_budget import apply_search_budget, count_remaining_iterations
+from tdopf.solver.master.search_budget import follow_within_budget, has_search_budget
+from tdopf.solver.master.side_tolerance import may_sides_remove_excesses
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Action, LoadSide, Reply
 
@@ -27,36 +28,31 @@ def has_loads_on_jumps(iterate: CoupledIterate) -> bool:
 
 
 def confine_loads(
-    iterate: CoupledIterate,
-    options: SolverOptions,
-    observe: Observer | None,
-    monitor: InfeasibilityMonitor | None,
-    *,
-    has_devices: bool,
+    iterate: CoupledIterate, options: SolverOptions, observe: Observer | None, *, has_devices: bool
 ) -> None:
     """Move the converged ``iterate`` to an optimum with no load on a jump, or restore it if every attempt fails.
 
     A feeder tries each ``LoadSide``, then each again with device moves, until it converges without a new excess.
     After one attempt has converged, the others are subject to the search budget.
     """
+    if not has_loads_on_jumps(iterate):
+        return
     saved, arguments = iterate.save_solution(), np.full(len(iterate.replies), LoadSide.INNER)
     best_cost, best_arguments, retry_iteration_count = math.inf, arguments, 0
     while arguments.max() < len(LoadSide) * (1 + has_devices):
         first_iteration = iterate.iteration_count
-        cost, needs_retry = _run_attempt(
-            iterate, arguments, options, observe, monitor, is_optional=best_cost < math.inf
-        )
+        cost, needs_retry = _run_attempt(iterate, arguments, options, observe, is_optional=best_cost < math.inf)
         if cost < best_cost:
             retry_iteration_count = 2 * (iterate.iteration_count - first_iteration)  # With this attempt's repetition.
-            if not needs_retry.any() or count_remaining_iterations(iterate) < retry_iteration_count:
+            if not needs_retry.any() or not has_search_budget(iterate, retry_iteration_count):
                 return
             best_cost, best_arguments = cost, arguments
         iterate.restore_solution(saved)
-        if not needs_retry.any() or count_remaining_iterations(iterate) < retry_iteration_count:
+        if not needs_retry.any() or not has_search_budget(iterate, retry_iteration_count):
             break
         arguments = arguments + needs_retry
-    # A feeder cannot save a confined solution, so the cheapest attempt is repeated.
-    if best_cost < math.inf and _run_attempt(iterate, best_arguments, options, observe, monitor)[0] == math.inf:
+    # A feeder saves one solution, which every attempt starts from, so the cheapest attempt is repeated.
+    if best_cost < math.inf and _run_attempt(iterate, best_arguments, options, observe)[0] == math.inf:
         iterate.restore_solution(saved)
 
 
@@ -65,7 +61,6 @@ def _run_attempt(
     arguments: IntegerArray,
     options: SolverOptions,
     observe: Observer | None,
-    monitor: InfeasibilityMonitor | None,
     *,
     is_optional: bool = False,
 ) -> tuple[float, BoolArray]:
@@ -76,8 +71,8 @@ def _run_attempt(
         while has_loads_on_jumps(iterate):  # A confined port stays confined, so this ends.
             is_confined |= iterate.replies[:, Reply.JUMP_PORT_COUNT] > 0
             iterate.recenter(options.rounding_barrier, Action.CONFINE, arguments)
-            run_options = apply_search_budget(iterate, options) if is_optional else options
-            follow_central_path(iterate, run_options, observe, monitor)
+            follow = follow_within_budget if is_optional else follow_central_path
+            follow(iterate, options, observe, InfeasibilityMonitor(options))
     except ConvergenceError:
         is_failing = find_failing_feeders(iterate.replies, bus_index, iterate.master.voltage, iterate.options)
         is_failing &= is_confined
@@ -109,35 +104,32 @@ def solve_with_loads_in_band(iterate: CoupledIterate, options: SolverOptions, ob
     _confine_to_band(iterate, find_feeders_near_band(iterate), options, observe, None)
 
 
-def has_excesses_near_band(iterate: CoupledIterate) -> bool:
-    """Return whether a feeder that exceeds priced limits has a port for ``LoadSide.BAND``.
+def _has_excesses_near_band(iterate: CoupledIterate) -> bool:
+    """Return whether ``LoadSide.BAND`` may remove every excess, in which case no feeder has tried it by itself.
 
     At ``scarcity_cost_weight``, a price above ``scarcity_price`` shows that the network needs the excesses, so hard
     bounds on those loads would make it infeasible. The weight alone can be due to the previous interval's prices.
     """
-    options, weight = iterate.options, iterate.weights.cost
+    options, weight, replies = iterate.options, iterate.weights.cost, iterate.replies
     if weight <= options.scarcity_cost_weight and abs(iterate.master.y).max() > weight * options.scarcity_price:
         return False
-    port_counts = iterate.replies[iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT]
-    return bool(len(port_counts) and port_counts.all())
+    has_ports = replies[replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, Reply.BAND_PORT_COUNT].any()
+    return bool(has_ports) and may_sides_remove_excesses(replies, iterate.attachment.bus_index)
 
 
-def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> bool:
-    """Return whether ``LoadSide.BAND`` in the feeders with an excess lowers the cost. If not, restore ``iterate``.
+def compare_with_band(iterate: CoupledIterate, options: SolverOptions, observe: Observer | None) -> None:
+    """Leave the converged ``iterate`` at ``LoadSide.BAND`` in the feeders with an excess, if that lowers the cost.
 
-    If each of those feeders has a port for it, the search may remove every excess, so it is exempt from the budget.
+    The search is exempt from the budget, because a case that can meet its limits must not be degraded.
     """
-    has_excess = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0
-    is_optional = not iterate.replies[has_excess, Reply.BAND_PORT_COUNT].all()
-    if is_optional and not count_remaining_iterations(iterate):
-        return False
-    saved = iterate.save_solution()
+    if not _has_excesses_near_band(iterate):
+        return
+    has_excess, saved = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0, iterate.save_solution()
     with suppress(ConvergenceError):
-        _confine_to_band(iterate, has_excess, options, observe, InfeasibilityMonitor(options), is_optional=is_optional)
+        _confine_to_band(iterate, has_excess, options, observe, InfeasibilityMonitor(options))
         if compute_total_cost(iterate) < compute_total_cost(saved):
-            return True
+            return
     iterate.restore_solution(saved)
-    return False
 
 
 def _confine_to_band(
@@ -146,14 +138,11 @@ def _confine_to_band(
     options: SolverOptions,
     observe: Observer | None,
     monitor: InfeasibilityMonitor | None,
-    *,
-    is_optional: bool = False,
 ) -> None:
     sides = np.where(is_selected, LoadSide.BAND, LoadSide.INNER)
     while True:
         iterate.recenter(max(iterate.barrier, options.rounding_barrier), Action.CONFINE, sides)
-        run_options = apply_search_budget(iterate, options) if is_optional else options
-        follow_central_path(iterate, _limit_iterations(run_options), observe, monitor)
+        follow_central_path(iterate, _limit_iterations(options), observe, monitor)
         if not has_loads_on_jumps(iterate):
             return
 
