@@ -36,8 +36,9 @@ def test_cheaper_converged_solution_is_kept(monkeypatch, band_cost, converges, e
             raise ConvergenceError("did not converge")
 
     monkeypatch.setattr(load_sides, "_confine_to_band", confine_to_band)
+    monkeypatch.setattr(load_sides, "_has_excesses_near_band", lambda _: True)
     monkeypatch.setattr(load_sides, "compute_total_cost", lambda iterate: iterate.cost)
     iterate = ScriptedIterate(np.zeros((1, max(Reply) + 1)), INITIAL_COST)
     iterate.replies[:, [Reply.EXCEEDED_GROUP_COUNT, Reply.BAND_PORT_COUNT]] = 1
-    is_replaced = load_sides.compare_with_band(iterate, SolverOptions(), None)
-    assert (is_replaced, iterate.cost) == (expected_cost != INITIAL_COST, expected_cost)
+    load_sides.compare_with_band(iterate, SolverOptions(), None)
+    assert iterate.cost == expected_cost

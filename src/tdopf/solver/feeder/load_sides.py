@@ -5,7 +5,6 @@ confines such a load to the side of its band, by a voltage bound. If that is exp
 search of all sides.
 """
 
-import os
 from collections.abc import Callable
 from enum import IntEnum
 from typing import NamedTuple, Self
@@ -132,7 +131,6 @@ def _compare_with_band(
     trial_cost, trial_voltage, trial_gradient = _measure_cost(trial)
     network_cost = (gradient + trial_gradient) / 2 * (voltage - trial_voltage)
     error = max(trial.scalars["violation"], trial.scalars["primal_residual"])
-    if os.environ.get('DBG'): print('BAND', round(subproblem.size_mva,4), len(sides.ports), len(rows), f'{(trial_cost-cost)/subproblem.price_scale:.1f} {network_cost/subproblem.price_scale:.1f} {error/barrier:.0f} {barrier:.0e}', flush=True)
     if not (trial_cost + network_cost < cost and error <= options.feeder_level_tolerance * barrier):
         factorization_count = float(trial.scalars["factorization_count"])
         (subproblem := set_sides(sides)).import_state(state)
