@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import NO_SIDE_DECISIONS, Reply
 
 
-def may_sides_remove_excesses(replies: FloatArray, bus_index: IndexArray) -> bool:
+def may_sides_remove_excesses(replies: FloatArray, bus_index: IntegerArray) -> bool:
     """Return whether there are excesses, and each is at a bus with a load near a jump."""
     exceeded_buses = bus_index[replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0]
     has_sides = replies[:, [Reply.BAND_PORT_COUNT, Reply.CONFINED_PORT_COUNT]].any(axis=1)
@@ -15,7 +15,7 @@ def may_sides_remove_excesses(replies: FloatArray, bus_index: IndexArray) -> boo
 
 
 def choose_largest_side_cost(
-    replies: FloatArray, bus_index: IndexArray, barrier: float, scaled_cost: float, options: SolverOptions
+    replies: FloatArray, bus_index: IntegerArray, barrier: float, scaled_cost: float, options: SolverOptions
 ) -> float:
     """Return ``AdvanceParameters.largest_side_cost`` for a step toward ``barrier``.
 
