@@ -107,6 +107,23 @@ def test_dc_line_is_published_verified_and_exported(client, tmp_path):
     assert run_tdopf(*verify, expected_status=1)["violations"][0]["element"] == "dc_lines.parquet"
 
 
+def test_forecast_states_schedules_taps_and_shunts_for_one_interval(client, tmp_path):
+    dc_line = "mpc.dcline = [1 10 1 0 0 0 0 1 1 0 30 -9 9 -9 9 0 0];\nmpc.gencost"
+    client.add_grid(write_changed_grid(tmp_path, "live", ("mpc.gencost", dc_line)))
+    table = b"element,p_mw,p_min_mw,setting,q_mvar\ndcline.1,7,,,\ngen.2,33,33,,\nbranch.1,,,1.01,\nshunt.2,,,,4\n"
+    stated, own = (
+        evaluate_case(publish_forecast(client, "live", index, rows).export_matpower(), "export")
+        for index, rows in enumerate([table, b"element,scale\nbus.*,1\n"])
+    )
+    for matrix, index, value in (
+        ("dcline", (0, 3), 7),
+        ("gen", (1, 1), 33),
+        ("branch", (0, 8), 1.01),
+        ("bus", (1, 5), 4),
+    ):
+        assert stated[matrix][index] == pytest.approx(value) != own[matrix][index]
+
+
 @pytest.mark.parametrize("suffix", ["raw", "zip"])
 def test_raw_and_cgmes_models_are_added_and_solved_with_a_feeder(cluster, client, tmp_path, suffix):
     path, settings = RAW_TRANSMISSION, {}

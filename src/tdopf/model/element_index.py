@@ -37,6 +37,8 @@ class ElementClass(IntEnum):
     BRANCH = 9
     RESERVE = 10
     INTERFACE = 11
+    DCLINE = 12
+    SHUNT = 13
 
 
 WHOLE_CLASS = 16
@@ -132,16 +134,31 @@ def build_feeder_index(feeder: Feeder) -> FeederIndex:
     )
 
 
-def _list_transmission_targets(network: TransmissionNetwork) -> tuple[HashArray, NDArray[np.uint8]]:
-    numbers = (
-        network.buses.number.tolist(),
+def _list_element_keys(network: TransmissionNetwork) -> list[Sequence[object] | IntegerArray]:
+    """Return what follows the prefix in the names of each of ``_TRANSMISSION_CLASSES``."""
+    line_count = 0 if network.dc_lines is None else len(network.dc_lines.from_index)
+    return [
+        network.buses.number,
         range(1, len(network.generators.bus_index) + 1),
         range(1, len(network.branches.from_index) + 1),
         *get_group_names(network),
-    )
+        range(1, line_count + 1),
+        network.buses.number,
+    ]
+
+
+def select_class_columns(
+    network: TransmissionNetwork, columns: dict[str, FloatArray], element_class: ElementClass
+) -> dict[str, FloatArray]:
+    """Return one class's part of ``columns``, which have a value per target of the transmission network."""
+    counts, position = list(map(len, _list_element_keys(network))), element_class - ElementClass.BUS
+    return {name: values[sum(counts[:position]) :][: counts[position]] for name, values in columns.items()}
+
+
+def _list_transmission_targets(network: TransmissionNetwork) -> tuple[HashArray, NDArray[np.uint8]]:
     names = [
-        encode_names([f"{prefix}.{number}" for number in part])
-        for prefix, part in zip([item.name for item in _TRANSMISSION_CLASSES], numbers, strict=True)
+        encode_names([f"{prefix}.{key}" for key in keys])
+        for prefix, keys in zip([item.name for item in _TRANSMISSION_CLASSES], _list_element_keys(network), strict=True)
     ]
     return _list_targets(names, _TRANSMISSION_CLASSES, _TRANSMISSION_CLASSES)
 

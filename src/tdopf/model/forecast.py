@@ -14,6 +14,7 @@ from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.converter_limits import check_converter_schedules
 from tdopf.model.der_bounds import advance_stored_energy, compute_der_bounds
+from tdopf.model.element_index import ElementClass, select_class_columns
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.islands import shut_down_unloaded_islands
@@ -239,10 +240,10 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
     if "in_service" in columns:
         network = _override_statuses(network, columns["in_service"])
     buses, branches = network.buses, network.branches
-    bus_count, generator_count = len(buses.number), len(network.generators.bus_index)
-    bus_columns = _slice_columns(columns, 0, bus_count)
-    branch_columns = _slice_columns(columns, bus_count + generator_count, len(branches.from_index))
-    generator_columns = _slice_columns(columns, bus_count, generator_count)
+    bus_columns, generator_columns, branch_columns = (
+        select_class_columns(network, columns, kind)
+        for kind in (ElementClass.BUS, ElementClass.GEN, ElementClass.BRANCH)
+    )
     generators = _override_generators(network.generators, generator_columns)
     buses = replace(
         buses,
@@ -255,26 +256,24 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
     branches = override_ratings(
         branches, *(branch_columns.get(name, unstated) for name in ("rating_scale", "rating_mva"))
     )
-    group_start = bus_count + generator_count + len(branches.from_index)
-    network = _override_groups(network, columns, group_start, generator_columns)
+    network = _override_groups(network, columns, generator_columns)
     return replace(network, buses=buses, generators=generators, branches=branches)
 
 
 def _override_groups(
-    network: TransmissionNetwork, columns: dict[str, FloatArray], start: int, generator_columns: dict[str, FloatArray]
+    network: TransmissionNetwork, columns: dict[str, FloatArray], generator_columns: dict[str, FloatArray]
 ) -> TransmissionNetwork:
-    """Apply the ``columns`` of the reserve zones, which begin at ``start``, and of the interfaces."""
+    """Apply the ``columns`` of the reserve zones and of the interfaces."""
     if reserves := network.reserves:
-        zone_columns = _slice_columns(columns, start, len(reserves.names))
+        zone_columns = select_class_columns(network, columns, ElementClass.RESERVE)
         reserves = replace(
             reserves,
             requirement_mw=override_values(reserves.requirement_mw, zone_columns.get("requirement_mw")),
             cost_per_mwh=override_values(reserves.cost_per_mwh, generator_columns.get("reserve_cost_per_mwh")),
             max_mw=override_values(reserves.max_mw, generator_columns.get("reserve_max_mw")),
         )
-        start += len(reserves.names)
     if interfaces := network.interfaces:
-        interface_columns = _slice_columns(columns, start, len(interfaces.names))
+        interface_columns = select_class_columns(network, columns, ElementClass.INTERFACE)
         interfaces = replace(
             interfaces,
             flow_min_mw=override_values(interfaces.flow_min_mw, interface_columns.get("flow_min_mw")),
@@ -285,11 +284,13 @@ def _override_groups(
 
 def split_status_column(network: TransmissionNetwork, in_service: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return the generators' and the branches' part of the column ``in_service``."""
-    _, generators, branches, _ = np.split(
-        in_service,
-        np.cumsum([len(network.buses.number), len(network.generators.bus_index), len(network.branches.from_index)]),
+    return _select_statuses(network, in_service, ElementClass.GEN), _select_statuses(
+        network, in_service, ElementClass.BRANCH
     )
-    return generators, branches
+
+
+def _select_statuses(network: TransmissionNetwork, in_service: FloatArray, element_class: ElementClass) -> FloatArray:
+    return select_class_columns(network, {"in_service": in_service}, element_class)["in_service"]
 
 
 def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> TransmissionNetwork:
@@ -299,12 +300,16 @@ def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> 
     bus_status = own.buses.copy()
     bus_status[generators.bus_index[generator_values > 0]] = True
     bus_status[branches.from_index[branch_values > 0]] = bus_status[branches.to_index[branch_values > 0]] = True
+    line_status = own.dc_lines
+    if lines is not None and line_status is not None:
+        line_values = _select_statuses(network, in_service, ElementClass.DCLINE)
+        bus_status[lines.from_index[line_values > 0]] = bus_status[lines.to_index[line_values > 0]] = True
+        line_status = override_values(line_status, line_values) > 0
+        lines = replace(lines, in_service=line_status & bus_status[lines.from_index] & bus_status[lines.to_index])
     generator_status = override_values(own.generators, generator_values) > 0
     if generators.branch_index is not None:
         generator_status &= ~np.isin(generators.branch_index, np.flatnonzero(branch_values == 0))
     branch_status = override_values(own.branches, branch_values) > 0
-    if lines is not None and own.dc_lines is not None:
-        lines = replace(lines, in_service=own.dc_lines & bus_status[lines.from_index] & bus_status[lines.to_index])
     is_closed = branch_status & bus_status[branches.from_index] & bus_status[branches.to_index]
     return replace(
         network,
@@ -312,7 +317,7 @@ def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> 
         generators=replace(generators, in_service=generator_status & bus_status[generators.bus_index]),
         branches=replace(branches, in_service=is_closed),
         dc_lines=lines,
-        statuses=Statuses(bus_status, generator_status, branch_status, own.dc_lines),
+        statuses=Statuses(bus_status, generator_status, branch_status, line_status),
     )
 
 

@@ -134,7 +134,8 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
     explanations = {
         NOT_FOUND: "unknown feeder",
         feeder_count: f"unknown element; the transmission network has no such bus.N, gen.N or branch.N, "
-        f"nor such a reserve.ZONE or interface.NAME; a generator or branch is named by {IDENTIFIER_FORMS}",
+        f"nor such a dcline.N, shunt.BUS, reserve.ZONE or interface.NAME; "
+        f"a generator or branch is named by {IDENTIFIER_FORMS}",
         feeder_count + 1: f"unknown element; no feeder has such a {feeder_elements}",
     }
     default = f"unknown element; the feeder has no such {feeder_elements}; "

@@ -19,6 +19,7 @@ from tdopf.formats.forecast.limit_rows import (
     list_unchecked_overrides,
     raise_row_problems,
 )
+from tdopf.formats.forecast.live_state import apply_live_state
 from tdopf.formats.forecast.names import (
     ResolvedRows,
     check_names,
@@ -69,7 +70,7 @@ from tdopf.model.forecast import (
     override_values,
     split_status_column,
 )
-from tdopf.model.grid import Grid
+from tdopf.model.grid import Grid, GridHeader
 from tdopf.model.islands import (
     resolve_islands,
     shut_down_surplus_islands,
@@ -155,7 +156,7 @@ def parse_forecast(
     warnings = list(table.warnings)
     values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
-    network = _override_network(own, values, source, warnings)
+    network = _override_network(header, own, values, source, warnings)
     feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
         if sheds_load := header.settings.shortage is not None:
@@ -231,10 +232,10 @@ def _resolve_values(
 
 
 def _override_network(
-    own: TransmissionNetwork, values: dict[str, FloatArray], source: str, warnings: list[str]
+    header: GridHeader, own: TransmissionNetwork, values: dict[str, FloatArray], source: str, warnings: list[str]
 ) -> TransmissionNetwork:
     problems = ProblemList(source)
-    network = apply_shared_limits(apply_transmission_overrides(own, values))
+    network = apply_shared_limits(apply_live_state(header, apply_transmission_overrides(own, values), values, problems))
     network = scale_branch_loads(own, network, values)
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)

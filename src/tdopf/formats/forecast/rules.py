@@ -24,6 +24,7 @@ _DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
 _LOADS = (ElementClass.LOAD, ElementClass.BUS)
 _SOURCES = (*_DERS, ElementClass.GEN)
 _DEVICES = (ElementClass.TRANSFORMER, ElementClass.CAPACITOR)
+_SWITCHED_CLASSES = (ElementClass.GEN, ElementClass.BRANCH, ElementClass.DCLINE, ElementClass.SHUNT)
 _VOLTAGES = (ElementClass.LIMITS, ElementClass.BUS)
 _BRANCH_CLASSES = ("line", "transformer", "autotrans", "reactor", "capacitor")
 _MAX_MAGNITUDE = 1e9
@@ -46,17 +47,17 @@ class ValueColumn:
 
 
 VALUE_COLUMNS = {
-    "scale": ValueColumn("power", _LOADS + _SOURCES, kind=ColumnKind.RATIO),
-    "p_mw": ValueColumn("power", _LOADS + _SOURCES, non_negative_classes=_DERS),
-    "q_mvar": ValueColumn("power", _LOADS, non_negative_classes=()),
+    "scale": ValueColumn("power", (*_LOADS, *_SOURCES, ElementClass.SHUNT), kind=ColumnKind.RATIO),
+    "p_mw": ValueColumn("power", (*_LOADS, *_SOURCES, ElementClass.DCLINE), non_negative_classes=_DERS),
+    "q_mvar": ValueColumn("power", (*_LOADS, ElementClass.SHUNT), non_negative_classes=()),
+    "p_min_mw": ValueColumn("p_min_mw", (ElementClass.GEN,), non_negative_classes=()),
     "measured_p_mw": ValueColumn("measured_p_mw", (ElementClass.GEN,), non_negative_classes=()),
-    "in_service": ValueColumn(
-        "in_service", (ElementClass.GEN, ElementClass.BRANCH, *_DERS, ElementClass.LIMITS), kind=ColumnKind.BOOLEAN
-    ),
+    "in_service": ValueColumn("in_service", (*_SWITCHED_CLASSES, *_DERS, ElementClass.LIMITS), kind=ColumnKind.BOOLEAN),
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
     "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE, ElementClass.GENERATOR), non_negative_classes=()),
-    "setting": ValueColumn("setting", _DEVICES, non_negative_classes=(), kind=ColumnKind.RATIO),
+    "setting": ValueColumn("setting", (*_DEVICES, ElementClass.BRANCH), non_negative_classes=(), kind=ColumnKind.RATIO),
+    "shift_deg": ValueColumn("shift_deg", (ElementClass.BRANCH,), non_negative_classes=()),
     "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
     "voltage_min_pu": ValueColumn("voltage_min_pu", _VOLTAGES, kind=ColumnKind.RATIO, feeder_classes=("bus",)),
     "voltage_max_pu": ValueColumn("voltage_max_pu", _VOLTAGES, kind=ColumnKind.RATIO, feeder_classes=("bus",)),
@@ -165,7 +166,10 @@ def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIn
     yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
     yield is_given["rating_scale"] & is_given["rating_mva"], "give either rating_scale or rating_mva, not both"
     yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
-    yield is_given["measured_p_mw"] & is_class, "measured_p_mw needs a named generator"
+    for name in ("measured_p_mw", "p_min_mw"):
+        yield is_given[name] & is_class, f"{name} needs a named generator"
+    for name in ("setting", "shift_deg"):
+        yield is_given[name] & is_class & has_class((ElementClass.BRANCH,)), f"{name} needs a named branch"
     yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"
     has_value = np.logical_or.reduce([is_absolute, *(is_given[name] for name in cells)])
     yield ~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}"

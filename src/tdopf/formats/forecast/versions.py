@@ -9,7 +9,10 @@ SYNONYM_TABLE_VERSION = 3
 LENIENT_TABLE_VERSION = 2
 
 # Earlier versions ignored these columns.
-VERSION_4_VALUE_COLUMNS = ("requirement_mw", "reserve_max_mw", "reserve_cost_per_mwh", "flow_min_mw", "flow_max_mw")
+VERSION_4_VALUE_COLUMNS = (
+    *("requirement_mw", "reserve_max_mw", "reserve_cost_per_mwh", "flow_min_mw", "flow_max_mw"),
+    *("p_min_mw", "shift_deg"),
+)
 # Version 1 ignored every other column.
 VERSION_1_VALUE_COLUMNS = (
     *("scale", "p_mw", "q_mvar", "in_service", "cost_per_mwh", "cost_per_mw2h", "stored_kwh"),

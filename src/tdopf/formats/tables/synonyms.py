@@ -16,6 +16,8 @@ _STEMS = {
     "reserve_max_mw": "(?:max|maximum)?(?:spinning|spin)?reserves?(?:max|qty|quantity|limit|capacity)?|qty",
     "flow_min_mw": "(?:flow|interface)(?:min|lower)|(?:min|minimum)flow",
     "flow_max_mw": "(?:flow|interface)(?:max|upper)|(?:max|maximum)flow|interfacelimit",
+    "p_min_mw": f"(?:min|minimum)(?:{_ACTIVE_POWER}|output|generation|[km]w)|(?:{_ACTIVE_POWER})g?(?:min|minimum)",
+    "shift_deg": "(?:phase)?(?:shift|angle)(?:angle)?(?:deg|degrees?)?",
     "direction": "sign|dir|orientation|coefficient|reversed?|weight",
     "scale": "(?:load|power|capacity|pv)?(?:scale|scaling)?(?:factor|mult|multiplier|scale|scaling)|pmaxpu|irradiance",
     "measured_p_mw": (
