@@ -8,7 +8,7 @@ import click
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
-from tdopf.cli.summaries import print_freshness
+from tdopf.cli.summaries import describe_security, print_freshness
 from tdopf.cli.terminal import print_fields, print_table
 
 if TYPE_CHECKING:
@@ -48,19 +48,29 @@ def show_contingencies(
         print_json(screening)
     else:
         print_freshness(result.freshness)
-        _print_screening(screening, screening.summary)
+        _print_screening(screening, screening.summary, describe_security(result.summary))
 
 
-def _print_screening(screening: "Contingencies", summary: "ContingencySummary") -> None:
+def _print_screening(screening: "Contingencies", summary: "ContingencySummary", security: str | None) -> None:
     print_fields(
         {
             "Case": screening.case_id,
-            "Outages": f"{summary.outage_count:,} in {summary.seconds:.1f} s",
+            "Security": security,
+            "Outages": f"{summary.outage_count:,}" + (f" in {summary.seconds:.1f} s" if summary.seconds else ""),
             "Violations": f"{summary.violation_count:,} after {summary.violating_count:,} outages",
             "Islanding": f"{summary.islanding_count:,}",
             "Not converged": f"{summary.unsolved_count:,}",
         }
     )
+    if screening.binding_outages:
+        click.echo()
+        print_table(
+            ["Binding outage", "Element", "Limit", "After", "Bound", "Unit", "Price ($/h per unit)"],
+            [
+                [row.outage, row.element, row.limit, row.value, row.bound, row.unit, row.shadow_price]
+                for row in screening.binding_outages
+            ],
+        )
     if screening.violations:
         click.echo()
         print_table(

@@ -1,15 +1,24 @@
 """The stored report of one N-1 screening: its counts, and two Parquet files."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, convert
 
 from tdopf.formats.result.encoding import encode_table
 from tdopf.model.contingency import OutageResult, OutageStatus
+from tdopf.model.result_tables import SECURITY_LIMITS, SECURITY_OUTAGES, SECURITY_VIOLATIONS
 
 OUTAGES_FILE = "outages.parquet"
 VIOLATIONS_FILE = "violations.parquet"
+LIMITS_FILE = "limits.parquet"  # Only for a result with [security].
+# The file of such a result that stands for each file of a report.
+SECURITY_FILES = {
+    OUTAGES_FILE: SECURITY_OUTAGES.file_name,
+    VIOLATIONS_FILE: SECURITY_VIOLATIONS.file_name,
+    LIMITS_FILE: SECURITY_LIMITS.file_name,
+}
 
 _OUTAGE_TYPES = {
     "outage": pa.string(),
@@ -64,6 +73,12 @@ def create_report(results: Sequence[OutageResult], seconds: float) -> Contingenc
     )
     tables = {OUTAGES_FILE: _build_columns(outages, _OUTAGE_TYPES), VIOLATIONS_FILE: violations}
     return ContingencyReport(summary, {name: encode_table(pa.table(columns)) for name, columns in tables.items()})
+
+
+def convert_security_report(summary: Mapping[str, Any], files: Mapping[str, bytes]) -> ContingencyReport:
+    """Return the report that a result with ``[security]`` has in its ``summary`` and its ``SECURITY_FILES``."""
+    counts = convert(summary["security_details"] | {"seconds": 0.0}, ReportSummary)
+    return ContingencyReport(counts, {name: files[own_name] for name, own_name in SECURITY_FILES.items()})
 
 
 def _build_columns(rows: Sequence[object], types: dict[str, pa.DataType]) -> dict[str, pa.Array]:

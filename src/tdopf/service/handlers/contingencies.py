@@ -5,11 +5,11 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from tdopf.api.contingencies import Contingencies, ContingencyOutage, ContingencySummary, ContingencyViolation
+from tdopf.api.contingencies import BindingOutage, Contingencies, ContingencyOutage, ContingencySummary, ContingencyViolation
 from tdopf.api.types import PARQUET_MEDIA_TYPE
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord
-from tdopf.formats.result.contingencies import OUTAGES_FILE, VIOLATIONS_FILE, ContingencyReport
+from tdopf.formats.result.contingencies import LIMITS_FILE, OUTAGES_FILE, VIOLATIONS_FILE, ContingencyReport
 from tdopf.formats.result.files import decode_table
 from tdopf.model.case_status import CaseKind
 from tdopf.service.access import Access
@@ -35,7 +35,7 @@ async def get_contingencies(
 ) -> Contingencies:
     """Get the violations that the outage of one transmission branch or generator would cause.
 
-    With `wait`, the request is held while the status is `pending`.
+    With `wait`, the request is held while the status is `pending`. A result with `[security]` always has its report.
     """
 
     def is_final(screening: _Screening) -> bool:
@@ -73,7 +73,7 @@ async def get_contingency_file(
 async def _find_screening(gateway: Gateway, grid: str, time: str) -> _Screening:
     case = await gateway.find_result(grid, time)
     await gateway.catalog.read_result_manifest(case)  # Refuses a case that is unpublished or has expired.
-    if case.contingencies:
+    if case.contingencies or case.security:
         return case, None
     record = await gateway.catalog.get_grid(grid)
     # The report may have been attached since the first read. It no longer can be, once the case is not the latest.
@@ -88,8 +88,9 @@ async def _find_screening(gateway: Gateway, grid: str, time: str) -> _Screening:
         return case, Contingencies(case.case_id, "disabled", reason)
     if is_latest:
         return case, Contingencies(case.case_id, "pending", "the screening has not finished")
-    is_forecast = case.kind is CaseKind.FORECAST
-    reason = "a newer result was published before this one was screened" if is_forecast else "studies are not screened"
+    reason = "a newer result was published before this one was screened"
+    if case.kind is not CaseKind.FORECAST:
+        reason = "screening was off when this study was solved"
     return case, Contingencies(case.case_id, "skipped", reason)
 
 
@@ -99,10 +100,12 @@ def _describe_report(case_id: str, report: ContingencyReport, limit: int) -> Con
     outage_count = min(limit, report.summary.unsolved_count + report.summary.islanding_count)
     violations = decode_table(report.files[VIOLATIONS_FILE]).slice(0, limit).to_pylist()
     outages = decode_table(report.files[OUTAGES_FILE]).slice(0, outage_count).to_pylist()
+    limits = decode_table(report.files[LIMITS_FILE]).slice(0, limit).to_pylist() if LIMITS_FILE in report.files else []
     return Contingencies(
         case_id,
         "completed",
         summary=convert_record(report.summary, ContingencySummary),
         violations=msgspec.convert(violations, tuple[ContingencyViolation, ...]),
         outages=msgspec.convert(outages, tuple[ContingencyOutage, ...]),
+        binding_outages=msgspec.convert(limits, tuple[BindingOutage, ...]),
     )

@@ -50,7 +50,7 @@ function renderPanels(state) {
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
   renderIfChanged(renderModel, state.model, grid?.model.number);
   renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder, state.ratingLimits);
-  renderIfChanged(renderContingencies, state.screening);
+  renderIfChanged(renderContingencies, state.screening, state.result);
   renderIfChanged(renderSparseTables, ...sparseTables);
   renderIfChanged(renderBranches, state.branches);
   renderIfChanged(renderViolations, state.failedCase, state.failureViolations, state.latest, state.resultViolations);

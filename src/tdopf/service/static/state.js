@@ -70,7 +70,7 @@ function readGrid(read, grid, caseKind) {
     )).filter((reply) => reply?.total_count),
     transmissionLimits: readLimits(""),
     branches: readResult(["branches"], { parameters: { limit: BRANCH_COUNT } }),
-    screening: !grid.policy.screens_contingencies ? null : readResult(["contingencies"], {
+    screening: !(grid.policy.screens_contingencies || latest?.security) ? null : readResult(["contingencies"], {
       parameters: { limit: CONTINGENCY_ROW_COUNT }, isPending: ({ status }) => status === "pending",
     }),
     feederLimits: feeder && readLimits(feeder.name),

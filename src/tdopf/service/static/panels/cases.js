@@ -18,6 +18,7 @@ function createStatusBadge(item, cases = []) {
   );
   if (item.status === "published" && cases.some(isCorrection)) return createBadge("replaced", "neutral");
   if (item.status === "published" && item.unserved_mw) return createBadge("load shed", "bad");
+  if (item.status === "published" && item.security === "unresolved") return createBadge("N-1 unresolved", "bad");
   if (item.status === "published" && item.violation_count) return createBadge("degraded", "warning");
   return createBadge(formatIdentifier(item.status), STATUS_COLORS[item.status]);
 }

@@ -1,4 +1,4 @@
-// The N-1 screening of the latest result.
+// The N-1 screening of the latest result, and the outages that constrain it.
 
 import { createBanner, createTable, setPanel, setPlaceholder } from "../elements.js";
 import { formatCount, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
@@ -10,11 +10,19 @@ const COLUMNS = [
   { header: "Value", getCell: (row) => formatNumber(row.value, row.unit === "pu" ? 3 : 1), isNumeric: true },
   { header: "Bound", getCell: (row) => formatQuantity(row.bound, row.unit), isNumeric: true },
 ];
+const BINDING_COLUMNS = [
+  { header: "Binding outage", getCell: (row) => row.outage },
+  { header: "Element", getCell: (row) => row.element },
+  { header: "Bound", getCell: (row) => (row.bound === null ? "" : formatQuantity(row.bound, row.unit)), isNumeric: true },
+  { header: "$/h per unit", getCell: (row) => formatNumber(row.shadow_price, 2), isNumeric: true },
+];
 const ISLANDING_COLUMNS = [
   { header: "Islanding outage", getCell: (row) => row.outage },
   { header: "Lost load", getCell: (row) => `${formatNumber(row.lost_load_mw, 1)} MW`, isNumeric: true },
   { header: "Lost generation", getCell: (row) => `${formatNumber(row.lost_generation_mw, 1)} MW`, isNumeric: true },
 ];
+
+export const SECURITY_COLORS = { secure: "good", overloaded: "warning", unresolved: "bad" };
 
 const losesLoad = (row) => row.status === "islanding" && row.lost_load_mw > 0;
 
@@ -36,9 +44,21 @@ function describeUnsolvedOutages(count, outages) {
   return `No power flow after ${formatCount(count, "outage")}${count > names.length ? ", such as" : ":"} ${names.join(", ")}`;
 }
 
-export function renderContingencies(screening) {
+function describeSecurity({ security, security_details: details }) {
+  const text = joinNotes(
+    `Security: ${security}`,
+    formatCount(details.binding_outage_count, "binding outage"),
+    `penalties ${formatNumber(details.penalty_cost)} $/h`,
+    details.has_reactive_reserve && `reactive reserve ${formatNumber(details.reactive_reserve_cost)} $/h`,
+    details.unpriced_count && formatCount(details.unpriced_count, "unpriced violation"),
+  );
+  return createBanner(text, SECURITY_COLORS[security]);
+}
+
+export function renderContingencies(screening, result) {
   if (!screening?.summary) return setPlaceholder("contingencies", [screening], `No report: ${screening?.reason}`);
-  const { summary, violations, outages } = screening;
+  const { summary, violations, outages, binding_outages: bindingRows = [] } = screening;
+  const isConstrained = Boolean(result?.summary.security);
   const islandingRows = outages.filter((row) => row.status === "islanding");
   const note = joinNotes(
     formatCount(summary.outage_count, "outage"),
@@ -50,9 +70,11 @@ export function renderContingencies(screening) {
   setPanel(
     "contingencies",
     note,
+    isConstrained ? describeSecurity(result.summary) : "",
     summary.unsolved_count ? createBanner(describeUnsolvedOutages(summary.unsolved_count, outages), "bad") : "",
-    violations.length ? createTable(COLUMNS, violations, { getColor: () => "warning" }) : "",
+    bindingRows.length ? createTable(BINDING_COLUMNS, bindingRows) : "",
+    violations.length ? createTable(COLUMNS, violations, { getColor: (row) => (isConstrained && !row.is_priced ? "bad" : "warning") }) : "",
     islandingRows.length ? createTable(ISLANDING_COLUMNS, islandingRows, { getColor: (row) => losesLoad(row) && "warning" }) : "",
-    violations.length || outages.length ? "" : createBanner("Every outage is secure.", "good"),
+    isConstrained || violations.length || outages.length ? "" : createBanner("Every outage is secure.", "good"),
   );
 }

@@ -3,7 +3,7 @@
 import { createBadge, createBanner, createElement, setContent } from "../elements.js";
 import { formatCaseId, formatDuration, formatFeederNames, formatIdentifier, formatNumber, joinNotes } from "../format.js";
 import { getGatewayTime } from "../queries.js";
-import { describeScreening } from "./contingencies.js";
+import { describeScreening, SECURITY_COLORS } from "./contingencies.js";
 import { countCongestedBranches } from "./limits.js";
 
 const getDegradedColor = (latest) => (latest.emergency_feeder_count ? "bad" : "warning");
@@ -21,6 +21,7 @@ function describeDegradation(latest, violations) {
 function describeState(latest, failedCase, isOutdated) {
   if (isOutdated) return ["unknown", "bad"];
   if (latest?.unserved_mw && !latest.stale) return ["load shed", "bad"];
+  if (latest?.security === "unresolved" && !latest.stale) return ["N-1 unresolved", "bad"];
   if (latest?.degraded && !latest.stale) return ["degraded", getDegradedColor(latest)];
   if (latest) return latest.stale ? ["stale", failedCase ? "bad" : "warning"] : ["fresh", "good"];
   if (latest === undefined) return ["loading", "neutral"];
@@ -58,7 +59,9 @@ function createFigures({ latest, result, transmissionLimits, screening }) {
     ...(latest.unserved_mw ? [createFigure("unserved", "Shed load", formatNumber(latest.unserved_mw, 2), "MW", "bad")] : []),
     ...(latest.reserve_shortfall_mw ? [createFigure("reserve-shortfall", "Reserve shortfall", formatNumber(latest.reserve_shortfall_mw, 2), "MW", "warning")] : []),
     createCountFigure("congestion-count", "Congested branches", countCongestedBranches(transmissionLimits), "warning"),
-    createFigure("outage-count", "Insecure outages", value, "", color || ""),
+    latest.security
+      ? createFigure("security", "N-1 security", latest.security, "", SECURITY_COLORS[latest.security])
+      : createFigure("outage-count", "Insecure outages", value, "", color || ""),
     createCountFigure("held-count", "Held devices", latest.held_device_count, "warning"),
     createFigure("forecast-time", "Forecast time", formatCaseId(latest.forecast_time), "UTC"),
     createFigure("objective", "Objective", formatNumber(latest.objective, 2), "$/h"),
