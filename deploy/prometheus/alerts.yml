@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: The setpoints of grid {{ $labels.grid }} shed {{ $value | printf "%.4g" }} MW of load. `tdopf latest` says where and why.
 
+      - alert: TdopfSecurityUnresolved
+        expr: max by (job, grid) (tdopf_latest_security_unresolved) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The setpoints of grid {{ $labels.grid }} are not N-1 secure. `tdopf contingencies` lists the outages.
+
       - alert: TdopfNewEmergencyExcess
         expr: max by (job, grid) (tdopf_latest_new_emergency_feeders) > 0
         labels: {severity: critical}

@@ -79,6 +79,19 @@ tests:
               summary: Grid north lacks 15 MW of reserve. `tdopf table reserve_zones` lists the zones.
       - {eval_time: 1m, alertname: TdopfReserveShortfall}
 
+  - name: security is unresolved, and then no longer
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_latest_security_unresolved{job="tdopf", instance="a", grid="north"}', values: 1 0}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TdopfSecurityUnresolved
+        exp_alerts:
+          - exp_labels: {job: tdopf, grid: north, severity: warning}
+            exp_annotations:
+              summary: The setpoints of grid north are not N-1 secure. `tdopf contingencies` lists the outages.
+      - {eval_time: 1m, alertname: TdopfSecurityUnresolved}
+
   - name: a grid's first forecast fails and its second is published
     interval: 1m
     input_series:

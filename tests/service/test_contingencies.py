@@ -14,7 +14,7 @@ from tdopf.formats.result.decoding import decode_transmission_tables
 from tdopf.model.contingency import OperatingPoint, Outage
 from tdopf.model.result import build_transmission_solution
 from testbed.oracle.outages import solve_outage
-from testbed.service import encode_forecast, publish_forecast, run_tdopf, wait_for_result
+from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 
 DERATED = b"element,rating_mva\nbranch.*,75\n"
 
@@ -75,8 +75,31 @@ def test_forecasts_do_not_wait_for_a_screening(cluster, client, grid):
         pause_workers(cluster, 0.0)
     assert second.get_contingencies(wait=60).status == "completed"
     assert first.get_contingencies().status == "skipped"
-    study = wait_for_result(client, client.submit_study(grid, encode_forecast()))
-    assert study.get_contingencies().reason == "studies are not screened"
+
+
+def test_studies_are_screened_while_the_policy_is_on(client, grid):
+    unscreened = wait_for_result(client, client.submit_study(grid, encode_forecast()))
+    client.update_policy(grid, screens_contingencies=True)
+    assert unscreened.get_contingencies().status == "skipped"
+    expected = publish_forecast(client, grid, 0, DERATED).get_contingencies(wait=60)
+    batch = client.wait_for_batch(client.submit_batch(grid, [DERATED]))
+    for result in (
+        wait_for_result(client, client.submit_study(grid, DERATED)),
+        wait_for_result(client, client.replay_case(grid, format_interval(0))),
+        client.get_result(grid, client.get_batch_summary(grid, batch.batch_id)[0].case_id),
+    ):
+        values = [violation.value for violation in result.get_contingencies().violations]
+        assert values and values == pytest.approx([violation.value for violation in expected.violations], rel=1e-2)
+
+
+def test_solve_writes_the_report_of_its_own_result(tmp_path):
+    (tmp_path / "forecast.csv").write_bytes(DERATED)
+    arguments = "solve", write_grid(tmp_path / "grid", "screened"), "--output", tmp_path / "result"
+    output = run_tdopf(*arguments, "--forecast", tmp_path / "forecast.csv", "--contingencies")
+    violations = pandas.read_parquet(tmp_path / "result" / "contingencies" / "violations.parquet")
+    assert f"{violations['outage'].nunique()} with violations" in output and 75 in violations["bound"].tolist()
+    run_tdopf(*arguments)
+    assert not list((tmp_path / "result" / "contingencies").glob("*.parquet"))
 
 
 def test_report_outlives_its_leader_a_worker_and_a_collection(cluster, client, grid):

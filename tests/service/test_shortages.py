@@ -72,7 +72,7 @@ def test_studies_and_batches_report_their_shed_load(client, http, grid):
     assert [row.unserved_mw for row in rows] == pytest.approx([0, study.summary.unserved_mw], rel=1e-5)
     assert [row.penalty_cost for row in rows] == pytest.approx([0, study.summary.penalty_cost], rel=1e-5)
     header = http.get(f"/v1/grids/{grid}/batches/{batch.batch_id}/summary.csv").text.splitlines()[0]
-    assert header.endswith(",reason,unserved_mw,penalty_cost")
+    assert header.endswith(",reason,unserved_mw,penalty_cost,security")
 
 
 def test_outages_that_island_a_feeder_shed_its_load(cluster, client, grid):

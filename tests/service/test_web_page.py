@@ -19,6 +19,7 @@ from testbed.service import (
     use_https,
     write_grid,
 )
+from tests.support.secure_grids import OVERLOADED, UNRESOLVED, write_secure_grid
 from tests.support.web_page import (
     DelayedReplies,
     assert_no_grid_data,
@@ -276,6 +277,20 @@ def test_screening_is_shown_once_it_completes(cluster, client, crowded_grid, pag
     rows = page.locator("#contingencies tbody").first.locator("tr")
     expect(rows).to_have_count(summary.violation_count)
     expect(rows.first.locator("td")).to_have_text([worst.outage, worst.element, f"{worst.value:.1f}", "35 MVA"])
+
+
+def test_security_shows_its_status_its_costs_and_the_binding_outages(cluster, client, page, tmp_path):
+    client.add_grid(write_secure_grid(tmp_path, "secured"))
+    result = publish_forecast(client, "secured", 0, OVERLOADED)
+    open_dashboard(page, cluster, "secured")
+    expect(page.locator("#security")).to_have_text("overloaded")
+    expect(page.locator("#contingencies .banner")).to_contain_text(f"penalties {result.summary.penalty_cost:,.0f} $/h")
+    binding = result.get_contingencies().binding_outages
+    rows = page.locator("#contingencies tbody").first.locator("tr")
+    expect(rows).to_have_count(len(binding))
+    expect(rows.first.locator("td")).to_have_text([binding[0].outage, binding[0].element, "70 MVA", "2,000.00"])
+    publish_forecast(client, "secured", 1, UNRESOLVED)
+    expect(page.locator("#latest-state")).to_have_text("N-1 unresolved")
 
 
 def test_shed_load_is_shown_until_the_shortage_ends(cluster, client, page, tmp_path):

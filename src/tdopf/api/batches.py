@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from tdopf.api.contingencies import Security
 from tdopf.model.case_status import CaseStatus
 
 DEFAULT_DEADLINE_SECONDS = 86400.0
@@ -49,3 +50,4 @@ class StudySummary(Struct, frozen=True):
     reason: str | None
     unserved_mw: Annotated[float, Meta(description="The load that the study's result sheds.")] = 0.0
     penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
+    security: Security = None

@@ -5,8 +5,10 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tdopf.api.freshness import FreshnessFields
+from tdopf.model.security_status import SecurityStatus
 
 ScreeningStatus = Literal["disabled", "pending", "skipped", "failed", "completed"]
+Security = Annotated[SecurityStatus | None, Meta(description="Null without a result, and without [security].")]
 ContingencyTableName = Literal["outages", "violations"]
 
 
@@ -38,7 +40,9 @@ class BindingOutage(Struct, frozen=True):
     outage: str
     element: str
     limit: str
-    value: Annotated[float | None, Meta(description="Null, like the next two numbers, if the outage has no power flow.")]
+    value: Annotated[
+        float | None, Meta(description="Null, like the next two numbers, if the outage has no power flow.")
+    ]
     bound: float | None
     unit: str
     base_value: float | None

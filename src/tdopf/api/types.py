@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from tdopf.api.contingencies import Security, SecurityDetails
 from tdopf.api.freshness import FreshnessFields, StalenessFields
 from tdopf.model.case_status import CaseKind as CaseKind
 from tdopf.model.case_status import CaseStatus as CaseStatus
@@ -143,6 +144,7 @@ class Case(StalenessFields, frozen=True):
     violation_count: Annotated[int, Meta(description="The rows of an infeasible case's violations.parquet.")] = 0
     unserved_mw: Annotated[float, Meta(description="The load that the case's result sheds.")] = 0.0
     penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
+    security: Security = None
 
     def format_identity(self) -> str:
         """Return what distinguishes this case from one of the same ID in a later grid of the same name."""
@@ -183,8 +185,9 @@ class Summary(Struct, frozen=True):
     unserved_mw: Annotated[float, Meta(description="The shed load, in shedding.parquet.")] = 0.0
     unserved_mw_by_cause: dict[str, float] = {}
     reserve_shortfall_mw: Annotated[float, Meta(description="The zones' total, in reserve_zones.parquet.")] = 0.0
-    penalty_cost: Annotated[float, Meta(description="$/h of shed load and overloads; not part of objective.")] = 0.0
-    security: Annotated[str | None, Meta(description="Null without security constraints.")] = None
+    penalty_cost: Annotated[float, Meta(description="$/h of shortages and excesses; not part of objective.")] = 0.0
+    security: Security = None
+    security_details: SecurityDetails | None = None
     look_ahead_minutes: Annotated[int | float, Meta(description="0 without a plan.")] = 0
     emergency_feeder_count: Annotated[int, Meta(description="Feeders that also exceed an emergency limit.")] = 0
     emergency_feeders: Annotated[tuple[str, ...], Meta(description="Their names. Earlier results list none.")] = ()

@@ -10,6 +10,7 @@ import click
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import ExitStatus, print_json
 from tdopf.cli.parameters import Duration
+from tdopf.cli.summaries import describe_status
 from tdopf.cli.terminal import print_fields, print_table, show_progress
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time
@@ -145,7 +146,7 @@ def _print_summary(client: "Client", grid: str, batch_id: str) -> None:
         reason = study.reason or ""
         reason = reason if len(reason) <= _MAX_REASON_LENGTH else reason[:_MAX_REASON_LENGTH] + "…"
         numbers = (study.objective, study.unserved_mw, study.violation_count, study.master_iterations)
-        rows.append([study.label, study.case_id, study.status, *numbers, reason])
+        rows.append([study.label, study.case_id, describe_status(study), *numbers, reason])
     print_table(["Label", "Case", "Status", "Objective ($/h)", "Shed (MW)", "Violations", "Iterations", "Reason"], rows)
 
 

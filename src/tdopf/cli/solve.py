@@ -20,6 +20,7 @@ from tdopf.cli.terminal import print_fields, show_progress
 from tdopf.cpu import count_cores
 
 if TYPE_CHECKING:
+    from tdopf.formats.result.contingencies import ContingencyReport
     from tdopf.model.forecast import Forecast
     from tdopf.model.grid import Grid
 
@@ -93,6 +94,15 @@ def _remove_regular_file(path: Path) -> None:
         path.unlink()
 
 
+def _describe_report(report: "ContingencyReport | None") -> str | None:
+    if report is None or (counts := report.summary) is None:
+        return None
+    return (
+        f"outages: {counts.outage_count:,}, {counts.violating_count:,} with violations, "
+        f"{counts.islanding_count:,} islanding, {counts.unsolved_count:,} without a power flow"
+    )
+
+
 @click.command("solve")
 @grid_directory_argument
 @forecast_option
@@ -120,6 +130,9 @@ def _remove_regular_file(path: Path) -> None:
 @click.option(
     "--csv", "csv_directory", type=OUTPUT_DIRECTORY, help="Also write every table, and those of --explain, as CSV here."
 )
+@click.option(
+    "--contingencies", "is_screened", is_flag=True, help="Also write the N-1 report, to the subdirectory contingencies."
+)
 @click.option("--verbose", "is_verbose", is_flag=True, help="Print one line per iteration to standard error.")
 @processes_option
 @cache_option
@@ -134,6 +147,7 @@ def solve_locally(
     coupling: str,
     is_explained: bool,
     csv_directory: Path | None,
+    is_screened: bool,
     is_verbose: bool,
     process_count: int | None,
     uses_cache: bool,
@@ -144,10 +158,12 @@ def solve_locally(
 
     from tdopf.api.types import Summary
     from tdopf.cli.iteration_log import IterationLog
+    from tdopf.filesystem.export_directory import write_export
     from tdopf.formats.forecast.reader import read_forecast_with_digest
     from tdopf.formats.result.csv_output import write_csv_directory
     from tdopf.formats.result.files import DERIVED_FILES, SUMMARY_FILE, write_result_directory
     from tdopf.formats.result.violations import count_violations, encode_violations
+    from tdopf.local.contingencies import screen_result
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.results.derived_files import derive_file
@@ -201,14 +217,21 @@ def solve_locally(
     derived = {
         name: derive_file(name, grid.header, network, files) for name in DERIVED_FILES if is_explained or csv_directory
     }
+    report = None
+    if is_screened:
+        with show_progress("Screening outages"):
+            report = screen_result(grid.header, forecast, files, process_count or count_cores())
     write_result_directory(output_directory, files | derived if is_explained else files)
     if csv_directory:
         write_csv_directory(csv_directory, files | derived)
     summary = msgspec.json.decode(files[SUMMARY_FILE], type=Summary)
+    if (directory := output_directory / "contingencies").is_dir() or report:  # An earlier result's report is removed.
+        report_files = {name: [data] for name, data in report.files.items()} if report else {}
+        write_export(directory, "contingencies", summary.digest, report_files)
     if as_json:
         print_json(summary)
     else:
-        print_summary(summary, files=output_directory)
+        print_summary(summary, contingencies=_describe_report(report), files=output_directory)
 
 
 @click.command("verify")
@@ -248,6 +271,7 @@ def verify_directory(
         if report.objective is not None:
             fields |= {
                 "Objective": f"{report.objective:,.2f} $/h",
+                **({"Security": report.security.status} if report.security else {}),
                 "Boundary mismatch": f"{report.max_boundary_mismatch_pu:.1e} pu",
                 "Limit violation": f"{report.max_limit_violation_pu:.1e} pu",
                 "Voltage error": f"{report.max_voltage_error_pu:.1e} pu",

@@ -7,6 +7,7 @@ from tdopf.cli.terminal import print_fields, print_table
 from tdopf.model.forecast_time import format_time
 
 if TYPE_CHECKING:
+    from tdopf.api.batches import StudySummary
     from tdopf.api.freshness import Freshness
     from tdopf.api.types import Case, Summary
 
@@ -42,6 +43,20 @@ def _describe_shedding(summary: "Summary") -> str | None:
     return f"{summary.unserved_mw:,.3f} MW ({causes}); see shedding.parquet" if causes else None
 
 
+def describe_security(summary: "Summary") -> str | None:
+    if (details := summary.security_details) is None:
+        return None
+    parts = {
+        "binding": details.binding_outage_count,
+        "with violations": details.violating_count,
+        "without a power flow": details.unsolved_count,
+    }
+    counts = "".join(f", {count:,} {name}" for name, count in parts.items() if count)
+    costs = {"penalties": details.penalty_cost, "reactive reserve": details.reactive_reserve_cost}
+    prices = "".join(f"; {name} {cost:,.2f} $/h" for name, cost in costs.items() if round(cost, 2))
+    return f"{summary.security}; outages: {details.outage_count:,}{counts}{prices}"
+
+
 def print_summary(summary: "Summary", **other_fields: object) -> None:
     fields = {
         "Grid": summary.grid,
@@ -49,6 +64,7 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
         "Shed load": _describe_shedding(summary),
         "Reserve shortfall": f"{summary.reserve_shortfall_mw:,.3f} MW" if summary.reserve_shortfall_mw else None,
         "Degraded": _describe_degradation(summary),
+        "Security": describe_security(summary),
         "Objective": f"{summary.objective:,.2f} $/h",
         "Penalty cost": f"{summary.penalty_cost:,.2f} $/h" if summary.penalty_cost else None,
         "Secondary cost": f"{summary.secondary_cost:,.2f} $/h",
@@ -76,6 +92,7 @@ def print_case(case: "Case") -> None:
             "Stale": describe_staleness(get_freshness(case)),
             "Reason": case.reason,
             "Shed load": f"{case.unserved_mw:,.3f} MW; see `tdopf result`" if case.unserved_mw else None,
+            "Security": case.security,
             "Violated limits": f"{case.violation_count:,}; see `tdopf export violations`"
             if case.violation_count
             else None,
@@ -87,13 +104,17 @@ def print_case(case: "Case") -> None:
     )
 
 
+def describe_status(case: "Case | StudySummary") -> str:
+    return f"{case.status}, {case.security}" if case.security else case.status
+
+
 def print_cases(cases: "list[Case]") -> None:
     print_table(
         ["Case", "Status", "Latency (s)", "Iterations", "Objective ($/h)", "Shed (MW)", "Reason"],
         [
             [
                 case.case_id,
-                case.status,
+                describe_status(case),
                 case.latency_seconds and round(case.latency_seconds, 2),
                 case.master_iterations,
                 case.objective,

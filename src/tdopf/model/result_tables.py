@@ -47,7 +47,7 @@ class ResultTable:
     own_columns: tuple[ResultColumn, ...]
     _: KW_ONLY
     # The columns that identify a row. Between model versions, ``bus``, ``gen``, ``branch`` and ``dcline`` are
-    # renumbered, and so is an ``element`` without a feeder.
+    # renumbered, and so are an ``outage`` and an ``element`` without a feeder.
     key: tuple[str, ...]
     element_kind: str = ""  # Messages name a row KIND.KEY.
     condition: str = ""  # Which results have the table, in words. Empty if all do.
@@ -195,7 +195,9 @@ _OUTAGE_LIMIT_COLUMNS = (
 )
 
 
-def _declare_security_table(name: str, description: str, *columns: ResultColumn) -> ResultTable:
+def _declare_security_table(
+    name: str, description: str, *columns: ResultColumn, is_sparse: bool = False
+) -> ResultTable:
     key = tuple(column.name for column in columns if column.name in ("outage", "element", "limit"))
     return ResultTable(
         name,
@@ -205,6 +207,7 @@ def _declare_security_table(name: str, description: str, *columns: ResultColumn)
         key=key,
         condition="The grid has [security].",
         is_in_grid=lambda header: header.settings.security is not None,
+        is_sparse=is_sparse,
     )
 
 
@@ -228,7 +231,8 @@ SECURITY_LIMITS = _declare_security_table(
     "security_limits",
     "The limits after an outage that constrain the dispatch, and their shadow prices.",
     *_OUTAGE_LIMIT_COLUMNS,
-    ResultColumn("shadow_price", float, "$/h per unit", "What relaxing the limit for this outage would save."),
+    ResultColumn("shadow_price", float, "$/h per unit", "What relaxing the limit would save.", min_change=0.01),
+    is_sparse=True,
 )
 SECURITY_TABLES = (SECURITY_OUTAGES, SECURITY_VIOLATIONS, SECURITY_LIMITS)
 RESERVES = ResultTable(

@@ -116,7 +116,8 @@ def _compare_column(
 
 def _name_row(table: ResultTable, key: dict[str, Any]) -> dict[str, Any]:
     numbers = [str(value) for name, value in key.items() if name != "feeder"]
-    return {"feeder": key.get("feeder"), "element": key.get("element", ".".join([table.element_kind, *numbers]))}
+    element = key.get("element", ".".join([table.element_kind, *numbers]))
+    return {"feeder": key.get("feeder"), "element": f"{element} after {key['outage']}" if "outage" in key else element}
 
 
 def _list_unmatched_limits(limits: pa.Table, matched_rows: np.ndarray, row_limit: int) -> dict[str, Any]:

@@ -129,13 +129,21 @@ def _match_identities(before: dict[int, GeneratorIdentity], after: dict[int, Gen
 
 def renumber_rows(table: pa.Table, keys: Sequence[str], numbers: RowNumbers) -> pa.Table:
     """Return a table of the base result with the other's numbers in its ``keys``; see ``ResultTable.key``."""
-    if numbers and "element" in keys and table["feeder"].null_count:
-        names = {f"{key}.{old}": f"{key}.{new}" for key, rows in numbers.items() for old, new in rows.items()}
+    if numbers and "outage" in keys:
+        names = _list_new_names(numbers)
+        for key in ("outage", "element"):
+            table = _replace_column(table, key, [names.get(name, name) for name in table[key].to_pylist()])
+    elif numbers and "element" in keys and table["feeder"].null_count:
+        names = _list_new_names(numbers)
         rows = zip(table["feeder"].to_pylist(), table["element"].to_pylist(), strict=True)
         table = _replace_column(table, "element", [name if feeder else names.get(name, name) for feeder, name in rows])
     for key in numbers.keys() & set(keys):
         table = _replace_column(table, key, [numbers[key].get(number, number) for number in table[key].to_pylist()])
     return table
+
+
+def _list_new_names(numbers: RowNumbers) -> dict[str, str]:
+    return {f"{key}.{old}": f"{key}.{new}" for key, rows in numbers.items() for old, new in rows.items()}
 
 
 def _replace_column(table: pa.Table, name: str, values: list[str] | list[int]) -> pa.Table:

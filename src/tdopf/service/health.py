@@ -22,6 +22,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM
 from tdopf.model.case_status import CaseStatus
+from tdopf.model.security_status import SecurityStatus
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.model_health import check_models
 from tdopf.service.views import convert_record
@@ -135,6 +136,7 @@ class HealthProbe:
                 *model_warnings,
                 *_find_stale_grids(served, now),
                 *_find_shortages(served),
+                *_find_insecure_results(served),
                 *_find_new_emergencies(served),
             ],
         )
@@ -174,6 +176,12 @@ def _find_shortages(grids: list[GridRecord]) -> Iterator[str]:
             yield f"in the latest result of grid {grid.name}, {description}"
         if grid.latest and (shortfall_mw := grid.latest.case.reserve_shortfall_mw):
             yield f"in the latest result of grid {grid.name}, reserve is {shortfall_mw:.6g} MW below its requirements"
+
+
+def _find_insecure_results(grids: list[GridRecord]) -> Iterator[str]:
+    for grid in grids:
+        if grid.latest and grid.latest.case.security is SecurityStatus.UNRESOLVED:
+            yield f"in the latest result of grid {grid.name}, N-1 security is unresolved: see `tdopf contingencies`"
 
 
 def _find_new_emergencies(grids: list[GridRecord]) -> Iterator[str]:

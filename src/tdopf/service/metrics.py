@@ -9,6 +9,7 @@ from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_stale_reason
 from tdopf.cluster.collection.report import CollectionStatus
+from tdopf.model.security_status import SecurityStatus
 from tdopf.service.views import describe_case
 
 GRID_GAUGES = {
@@ -18,7 +19,9 @@ GRID_GAUGES = {
     "latest_new_emergency_feeders": "Feeders beyond an emergency limit in the latest result, but not the previous one.",
     "latest_unserved_megawatts": "The load that the latest result sheds.",
     "latest_reserve_shortfall_megawatts": "By how much the latest result misses its reserve requirements.",
-    "latest_penalty_dollars_per_hour": "The price of the latest result's shed load and branch overloads.",
+    "latest_penalty_dollars_per_hour": "The price of the latest result's shortages and transmission excesses.",
+    "latest_security_overloaded": "1 if the latest result's N-1 status is overloaded.",
+    "latest_security_unresolved": "1 if the latest result's N-1 status is unresolved.",
     "latest_published_timestamp_seconds": "When the latest result was published.",
     "latest_latency_seconds": "From the arrival of the latest published forecast to its publication.",
     "latest_deadline_seconds": "The deadline of the latest published forecast.",
@@ -113,6 +116,8 @@ def _collect_grid_values(grid: GridRecord, health: ClusterHealth, now: float) ->
             "latest_unserved_megawatts": case.unserved_mw,
             "latest_reserve_shortfall_megawatts": case.reserve_shortfall_mw,
             "latest_penalty_dollars_per_hour": case.penalty_cost,
+            "latest_security_overloaded": case.security is SecurityStatus.OVERLOADED,
+            "latest_security_unresolved": case.security is SecurityStatus.UNRESOLVED,
             "latest_published_timestamp_seconds": case.finished_at,
             "latest_latency_seconds": describe_case(case).latency_seconds,
             "latest_deadline_seconds": case.deadline_seconds,

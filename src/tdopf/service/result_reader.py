@@ -12,7 +12,7 @@ from async_lru import alru_cache
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.codec import decode_value
-from tdopf.formats.result.contingencies import ContingencyReport
+from tdopf.formats.result.contingencies import SECURITY_FILES, ContingencyReport, convert_security_report
 from tdopf.formats.result.files import split_table_by_feeder
 from tdopf.model.result_tables import BOUNDARIES, DERS, DEVICES, SHEDDING
 from tdopf.service.limits import Quota
@@ -32,6 +32,11 @@ class ResultReader:
         self.read_contingencies = alru_cache(maxsize=4)(self._decode_contingencies)
 
     async def _decode_contingencies(self, case: CaseRecord) -> ContingencyReport:
+        if case.security:
+            names = SECURITY_FILES.values()
+            files = await asyncio.gather(*(self._catalog.read_result_file(case, name) for name in names))
+            summary = (await self._catalog.read_result_manifest(case)).summary
+            return convert_security_report(summary, dict(zip(names, files, strict=True)))
         return decode_value(await self._catalog.read_contingency_report(case), ContingencyReport)
 
     async def _split_feeder_tables(self, case: CaseRecord) -> dict[str, dict[str, pa.Table]]:

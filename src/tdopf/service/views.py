@@ -66,4 +66,5 @@ def describe_case(case: CaseRecord) -> Case:
         violation_count=case.violation_count,
         unserved_mw=case.unserved_mw,
         penalty_cost=case.penalty_cost,
+        security=case.security,
     )

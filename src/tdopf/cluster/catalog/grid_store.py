@@ -301,7 +301,8 @@ class GridStore:
                 refs = {
                     ref for name in files if name != NODES_FILE or not case.nodes_expired for ref in files[name].blobs
                 }
-                await self._blobs.require_stored(filter(None, {*refs, case.result, case.initial_state, warm_state}))
+                others = case.result, case.initial_state, case.contingencies, warm_state
+                await self._blobs.require_stored(filter(None, {*refs, *others}))
         return conditions
 
     async def create_grid(self, name: str, model: ModelVersion) -> None:

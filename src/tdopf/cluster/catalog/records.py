@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
+from tdopf.model.security_status import SecurityStatus
 
 
 def compute_sequence_time(forecast_time: datetime, revision: int) -> datetime:
@@ -62,7 +63,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     result_expired: bool = False
     revision: int = 0  # From 1 for the corrections of a forecast.
     table_version: int = 1  # The rules that accepted ``forecast``; see formats/forecast/versions.py.
-    contingencies: BlobRef | None = None  # A ContingencyReport; set after publication, while the case is the latest.
+    contingencies: BlobRef | None = None  # A ContingencyReport: a study's on publication, a forecast's while latest.
     # Set if the case failed as infeasible.
     violations: BlobRef | None = None  # violations.parquet.
     violation_count: int = 0
@@ -76,6 +77,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     unserved_mw: float = 0.0
     penalty_cost: float = 0.0
     reserve_shortfall_mw: float = 0.0
+    security: SecurityStatus | None = None
     shedding_description: str | None = None  # What is shed, where and why.
     emergency_feeders: tuple[str, ...] = ()  # Of a published forecast. An older host may drop it.
 

@@ -129,8 +129,9 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication) -
 
 
 def select_case_to_screen(grid: GridRecord) -> CaseRecord | None:
-    is_due = grid.policy.screens_contingencies and grid.latest and not grid.latest.case.contingencies
-    return grid.latest.case if grid.latest and is_due else None
+    """A result with ``[security]`` has its own report."""
+    case = grid.latest.case if grid.latest and grid.policy.screens_contingencies else None
+    return case if case and not (case.contingencies or case.security) else None
 
 
 def attach_contingencies(grid: GridRecord, case_id: str, report: BlobRef) -> Change:

@@ -153,6 +153,7 @@ async def get_batch_summary(gateway: Gateway, grid: GridName, batch: BatchId) ->
             reason=case.reason,
             unserved_mw=case.unserved_mw,
             penalty_cost=case.penalty_cost,
+            security=case.security,
         )
         for case in cases
     ]

@@ -65,7 +65,8 @@ function readGrid(read, grid, caseKind) {
     progressCase: progressCases?.find((item) => item.case_id === progress.case_id),
     cases: poll(caseKind),
     model: models?.find((item) => item.number === modelNumber),
-    sparseTables: (result?.tables ?? []).filter((table) => table.is_sparse).map((table) => (
+    // The N-1 panel shows security_limits.
+    sparseTables: (result?.tables ?? []).filter((table) => table.is_sparse && table.name !== "security_limits").map((table) => (
       readResult(["tables", table.name], { parameters: { limit: SPARSE_ROW_COUNT } })
     )).filter((reply) => reply?.total_count),
     transmissionLimits: readLimits(""),

@@ -43,12 +43,14 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.formats.codec import encode_value
 from tdopf.formats.forecast.initial_state import InitialState
+from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.formats.result.files import NODES_FILE, SUMMARY_FILE
 from tdopf.formats.result.violations import count_violations, encode_violations
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast
 from tdopf.model.forecast_time import format_time
+from tdopf.model.security_status import SecurityStatus
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
 from tdopf.results.pipeline import AssembledResult, TransmissionResult
 from tdopf.results.warnings import get_shedding_description
@@ -183,6 +185,7 @@ class CaseRunner:
                     self._assemble_and_store(prepared, master, transmission, batches, state_ref),
                     self._store_warm_state(model, warm_state, master, batches),
                 )
+                contingencies = await self._screen_study(prepared, master)
             if case.kind is CaseKind.FORECAST:  # A study's reply times are mostly waits for other studies.
                 self._services.membership.record_slow_workers(
                     self._grid.id, pool.attempts[-1].find_slow_workers(), demotion_seconds
@@ -198,7 +201,7 @@ class CaseRunner:
         files[NODES_FILE] = lay_out_nodes(assembled, stored_batches, footer)
         statistics = self._collect_statistics(pool, feeder_seconds)
         manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *statistics)
-        await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref)
+        await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref, contingencies)
 
     async def _assemble_and_store(
         self,
@@ -218,6 +221,21 @@ class CaseRunner:
         )
         self._progress.start_phase("store")
         return assembled, *await store_files(self._services.blobs, assembled, initial_state)
+
+    async def _screen_study(self, case: Case, master: MasterResult) -> BlobRef | None:
+        """Store the report that the policy asks for. A forecast is screened after its publication instead."""
+        if self._case.kind is CaseKind.FORECAST or case.screening or not self._grid.policy.screens_contingencies:
+            return None
+        try:
+            report = await run_computation(partial(case.screen_contingencies, master))
+        except (*INTERRUPTIONS, ProcessFaultError):
+            raise
+        except Exception as error:
+            if is_resource_error(error):
+                raise
+            logger.exception("screening failed", extra={"grid": self._grid.name, "case": self._case.case_id})
+            report = ContingencyReport(reason=f"{type(error).__name__}: {error}")
+        return await self._services.blobs.put(encode_value(report))
 
     async def _mark_solving(self) -> tuple[BlobRef | None, InitialState | None]:
         """Record the start of the case, and return its initial state."""
@@ -290,7 +308,9 @@ class CaseRunner:
             "discarded_replies": sum(audit.discarded_counts.total() for audit in audits),
         }
 
-    async def _commit_result(self, manifest: ResultManifest, solve_id: int, warm_state: BlobRef | None) -> None:
+    async def _commit_result(
+        self, manifest: ResultManifest, solve_id: int, warm_state: BlobRef | None, contingencies: BlobRef | None
+    ) -> None:
         manifest_ref = await self._services.blobs.put(json.encode(manifest))
 
         def mark_published(case: CaseRecord) -> CaseRecord:
@@ -306,6 +326,8 @@ class CaseRunner:
                 unserved_mw=manifest.summary["unserved_mw"],
                 penalty_cost=manifest.summary["penalty_cost"],
                 reserve_shortfall_mw=manifest.summary["reserve_shortfall_mw"],
+                security=SecurityStatus(status) if (status := manifest.summary["security"]) else None,
+                contingencies=contingencies,
                 shedding_description=get_shedding_description(manifest.summary),
                 emergency_feeders=tuple(manifest.summary["emergency_feeders"]) if warm_state else (),
             )

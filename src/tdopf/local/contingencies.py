@@ -1,0 +1,19 @@
+"""The N-1 report of a result on one machine."""
+
+from collections.abc import Mapping
+
+from tdopf.formats.result.contingencies import ContingencyReport, convert_security_report
+from tdopf.formats.result.decoding import decode_summary, decode_transmission_solution
+from tdopf.model.forecast import Forecast, create_empty_forecast
+from tdopf.model.grid import GridHeader
+from tdopf.results.contingencies import screen_solution
+from tdopf.results.screening import SerialScreeningPool
+
+
+def screen_result(
+    header: GridHeader, forecast: Forecast | None, files: Mapping[str, bytes], process_count: int
+) -> ContingencyReport:
+    if header.settings.security:
+        return convert_security_report(decode_summary(files), files)
+    solution = decode_transmission_solution(header, files)
+    return screen_solution(header, forecast or create_empty_forecast(header), solution, SerialScreeningPool())
