@@ -5,7 +5,13 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from tdopf.api.contingencies import BindingOutage, Contingencies, ContingencyOutage, ContingencySummary, ContingencyViolation
+from tdopf.api.contingencies import (
+    BindingOutage,
+    Contingencies,
+    ContingencyOutage,
+    ContingencySummary,
+    ContingencyViolation,
+)
 from tdopf.api.types import PARQUET_MEDIA_TYPE
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord
