@@ -158,7 +158,7 @@ def start_node(node_name: str, data_directory: Path, as_json: bool) -> None:
 def resume_cluster(accept_data_loss: bool, keeps_tokens: bool, data_directory: Path, as_json: bool) -> None:
     """Restart etcd without the hosts that are down, when status says so.
 
-    You confirm that no reachable host's directory was restored from an old copy. If one was, start the missing hosts
+    You confirm that no running host's directory was restored from an old copy. If one was, start the missing hosts
     instead: resuming could lose acknowledged results.
     """
     from tdopf.cluster.etcd.recovery_plan import Assurance
@@ -204,7 +204,7 @@ def _print_status(status: "ClusterStatus", as_json: bool) -> None:
         click.echo(f"{first_name}{f' and {len(other_names)} more' if other_names else ''}: {problem}")
     if status.resume_command:
         click.echo(
-            "\netcd resumes by itself when the missing members are back. To resume without them, if no reachable "
+            "\netcd resumes by itself when the missing members are back. To resume without them, if no running "
             f"host was restored from an old copy:\n  {status.resume_command}"
         )
     if not status.token:

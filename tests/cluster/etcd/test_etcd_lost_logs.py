@@ -79,14 +79,13 @@ def test_write_survives_two_disk_images_and_a_late_host(tmp_path):
         assert get_value(cluster) == b"saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot cannot be told from a restored disk image")
-@pytest.mark.parametrize("stop_method", ["kill_all", "stop"])
-def test_one_of_three_hosts_reboots_while_another_is_down(tmp_path, stop_method):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a power loss cannot be told from a restored disk image")
+def test_one_of_three_hosts_loses_power_while_another_is_down(tmp_path):
     settings = {"etcd": {"absent_member_timeout_seconds": 0}}
     with start_deployment(tmp_path, "abc", roles=["etcd"], settings=settings) as cluster:
         cluster.get_host("a").kill_all()
         put_value(cluster, b"saved")
-        getattr(cluster.get_host("b"), stop_method)()
+        cluster.get_host("b").kill_all()
         cluster.start_host("b")
 
         def is_recovery_blocked():

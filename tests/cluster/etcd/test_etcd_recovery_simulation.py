@@ -8,7 +8,14 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from tdopf.cluster.etcd.recovery_plan import Assurance, MemberDisk, RecoveryBlockedError, StartMode, plan_recovery
+from tdopf.cluster.etcd.recovery_plan import (
+    Assurance,
+    MemberDisk,
+    RecoveryBlockedError,
+    StartMode,
+    count_token_holders,
+    plan_recovery,
+)
 from tdopf.cluster.etcd.wal import LogPosition
 
 
@@ -18,10 +25,12 @@ class WriteLostError(Exception):
 
 @dataclass
 class Disk:
-    log: list = field(default_factory=lambda: [(1, "bootstrap")])  # Pairs of a term and a unique value.
+    log: list = field(default_factory=lambda: [(1, ("bootstrap", None))])  # Pairs of a term and a unique value.
     term: int = 1
     has_voted: bool = False
     is_emptied: bool = False  # By its supervisor, after a barrier write.
+    tokens: dict = field(default_factory=dict)  # By the holder's name.
+    commit_index: int = 0  # When the tokens were left.
 
     @property
     def position(self):
@@ -30,12 +39,14 @@ class Disk:
 
 @dataclass
 class Member:
+    name: str
     disk: Disk = field(default_factory=Disk)
     backup: Disk = field(default_factory=Disk)
     is_running: bool = True
     is_leader: bool = False
     has_evidence: bool = True
     is_damaged: bool = False
+    held_tokens: dict = field(default_factory=dict)  # By the stopped member's name.
 
 
 class Simulation:
@@ -45,7 +56,7 @@ class Simulation:
 
     def __init__(self, seed, member_count, max_damaged_count, max_absent_count, assurance=Assurance.NONE):
         self.random = random.Random(seed)
-        self.members = {str(index): Member() for index in range(member_count)}
+        self.members = {str(index): Member(str(index)) for index in range(member_count)}
         self.majority = member_count // 2 + 1
         self.max_damaged_count, self.max_absent_count, self.assurance = max_damaged_count, max_absent_count, assurance
         self.acknowledged = []
@@ -73,12 +84,12 @@ class Simulation:
                 voter.disk.term, voter.disk.has_voted, voter.is_leader = term, True, False
             candidate.is_leader = len(voters) + 1 >= self.majority
 
-    def write(self, leader):
+    def write(self, leader, rejoining_name=None):
         """Return whether the write was acknowledged."""
         if not leader.is_leader:
             return False
         log, term = leader.disk.log, leader.disk.term
-        log.append((term, next(self.values)))
+        log.append((term, (next(self.values), rejoining_name)))
         followers = [peer for peer in self.choose_peers(leader) if peer.disk.term <= term]
         for follower in followers:
             # As in Raft, a follower keeps the entries whose index and term match.
@@ -116,7 +127,7 @@ class Simulation:
         """Resume on evidence, or rejoin after a write of the others."""
         if member.has_evidence:
             member.is_running = True
-        elif not member.is_running and any(map(self.write, self.members.values())):
+        elif not member.is_running and any(self.write(each, member.name) for each in self.members.values()):
             if not member.disk.log or self.random.random() < 0.2:
                 member.disk = Disk([], 0, is_emptied=True)
             # It votes before it has caught up.
@@ -124,22 +135,153 @@ class Simulation:
 
     def recover(self, _):
         absent_count = self.random.randint(0, self.max_absent_count)
-        names = self.random.sample(list(self.members), len(self.members) - absent_count)
-        disks = {}
+        self.recover_members(self.random.sample(list(self.members), len(self.members) - absent_count), self.assurance)
+
+    def list_token_holders(self, member):
+        return ()
+
+    def recover_members(self, names, assurance):
+        disks, absent_count = {}, len(self.members) - len(names)
         for name in names:
             member, disk = self.members[name], self.members[name].disk
             member.is_running = member.is_leader = member.has_evidence = False
             vote_term = max(disk.term - (not disk.has_voted), disk.position.term)
             is_copy = self.recognizes_copies and member.is_damaged
             disks[name] = MemberDisk(
-                disk.position if disk.log or disk.is_emptied else None, vote_term=vote_term, is_copy=is_copy
+                disk.position if disk.log or disk.is_emptied else None,
+                vote_term=vote_term,
+                is_copy=is_copy,
+                token_holders=self.list_token_holders(member),
             )
         with suppress(RecoveryBlockedError):
-            plan = plan_recovery(disks, absent_count, self.assurance)
+            plan = plan_recovery(disks, absent_count, assurance)
             assert set(plan.values()) == {StartMode.RESUME}
             for name in plan:  # The coordinator may fail between two start commands.
                 self.members[name].is_running = self.random.random() < 0.95
             self.recovery_counts["some" if absent_count else "all"] += 1
+
+
+class TokenSimulation(Simulation):
+    """Adds orderly stops, which leave restart tokens, and an operator whose statements are true."""
+
+    checks_barrier = consumes_token = voids_with_evidence = waits_for_expiry = True
+
+    def __init__(self, seed, member_count):
+        super().__init__(seed, member_count, 1, member_count // 2)
+        self.redemption_count, self.connected = 0, set(self.members)
+
+    def run(self, step_count):
+        weights = {self.serve: 10, self.partition: 2, self.elect: 0.3, self.crash: 0.05, self.restore_image: 1.5}
+        weights |= {
+            self.restart: 8,
+            self.recover: 0.1,
+            self.stop: 0.7,
+            self.redeem: 3,
+            self.resume: 0.2,
+            self.expire: 0.05,
+        }
+        for step in self.random.choices(list(weights), list(weights.values()), k=step_count):
+            step(self.random.choice(list(self.members.values())))
+            for member in self.members.values():
+                if member.is_running:
+                    member.disk.tokens = {}
+                if not member.has_evidence and self.voids_with_evidence:
+                    member.held_tokens.clear()
+
+    def choose_peers(self, member):
+        peers = [each for each in self.members.values() if each.is_running and each is not member]
+        return [peer for peer in peers if {member.name, peer.name} <= self.connected or self.random.random() < 0.1]
+
+    def partition(self, _):
+        count = self.random.choice([self.majority, self.majority, len(self.members)])
+        self.connected = set(self.random.sample(list(self.members), count))
+
+    def serve(self, member):
+        if not any(map(self.write, self.members.values())):
+            self.elect(member)
+            self.write(member)
+
+    def restore_image(self, member):
+        if member.backup.tokens:
+            self.damage_disk(member)
+            self.partition(member)
+            self.redeem(member)
+            self.serve(member)
+
+    def stop(self, member):
+        holders = [peer for peer in self.choose_peers(member) if peer.has_evidence]
+        holder_count, token = count_token_holders(len(self.members)), next(self.values)
+        if member.has_evidence and len(holders) >= holder_count:
+            for holder in holders:
+                holder.held_tokens[member.name] = token
+            member.disk.tokens = {holder.name: token for holder in self.random.sample(holders, holder_count)}
+            pairs = zip(member.disk.log, self.acknowledged, strict=False)
+            member.disk.commit_index = sum(own == committed for own, committed in pairs)
+            self.copy_disk(member)
+        member.is_running = member.is_leader = member.has_evidence = False
+        self.partition(member)
+        self.random.choice([self.restart, self.redeem, self.resume, self.serve])(member)
+
+    def redeem(self, member):
+        disk, redeemed_count = member.disk, 0
+        for holder in [] if member.is_running else self.choose_peers(member):
+            has_barrier = any(name == member.name for _, (_, name) in holder.disk.log[disk.commit_index :])
+            is_held = holder.name in disk.tokens and holder.held_tokens.get(member.name) == disk.tokens[holder.name]
+            if is_held and holder.has_evidence and not (has_barrier and self.checks_barrier):
+                redeemed_count += 1
+                if self.consumes_token:
+                    del holder.held_tokens[member.name]
+        if 0 < redeemed_count == len(disk.tokens):
+            member.is_running = member.has_evidence = True
+            self.redemption_count += 1
+
+    def expire(self, member):
+        for holder in self.members.values():
+            holder.held_tokens.pop(member.name, None)
+        member.disk.tokens = {}
+
+    def resume(self, _):
+        names = self.random.sample(list(self.members), self.majority)
+        if not any(each.is_damaged and (each.is_running or each.name in names) for each in self.members.values()):
+            self.recover_members(names, Assurance.DISKS_ARE_CURRENT)
+
+    def list_token_holders(self, member):
+        return tuple(member.disk.tokens) if self.waits_for_expiry else ()
+
+
+@pytest.mark.parametrize("member_count", [3, 4, 5])
+def test_restart_tokens_lose_no_write_to_an_image_of_a_stopped_member(member_count):
+    simulations = [TokenSimulation(seed, member_count) for seed in range(500)]
+    for simulation in simulations:
+        simulation.run(300)
+    assert sum(simulation.redemption_count for simulation in simulations) > 100
+
+
+@pytest.mark.parametrize("member_count", range(2, 8))
+def test_every_majority_without_the_stopped_member_includes_a_token_holder(member_count):
+    peers = range(1, member_count)
+    for holders in itertools.combinations(peers, count_token_holders(member_count)):
+        assert all(set(holders) & set(quorum) for quorum in itertools.combinations(peers, member_count // 2 + 1))
+
+
+@pytest.mark.parametrize("rule", ["checks_barrier", "consumes_token", "voids_with_evidence", "waits_for_expiry"])
+def test_simulation_finds_the_loss_that_each_rule_of_the_restart_tokens_prevents(rule):
+    with pytest.raises(WriteLostError):
+        for seed in range(2000):
+            simulation = TokenSimulation(seed, 3)
+            setattr(simulation, rule, False)
+            simulation.run(300)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_bare_majority_loses_no_write_if_every_old_disk_is_recognized(member_count):
+    partial_recovery_count = 0
+    for seed in range(200):
+        simulation = Simulation(seed, member_count, 1, member_count // 2, Assurance.NO_DISK_IMAGES)
+        simulation.recognizes_copies = True
+        simulation.run(300)
+        partial_recovery_count += simulation.recovery_counts["some"]
+    assert partial_recovery_count > 200
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ It is kept in memory only: an old copy of a directory would bring back any recor
 
 import os
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
@@ -22,6 +23,15 @@ def read_log_fingerprint(data_directory: Path) -> LogFingerprint:
     return [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
 
 
+@dataclass
+class HeldToken:
+    """A restart token of another member."""
+
+    value: str
+    expiry_time: float  # Seconds since this host's boot.
+    redeemer_id: str | None = None
+
+
 class DiskEvidence:
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
@@ -29,6 +39,7 @@ class DiskEvidence:
         self._segment: BinaryIO | None = None
         self._applied_index = 0
         self._exit_fingerprint: LogFingerprint | None = None
+        self.held_tokens: dict[str, HeldToken] = {}  # By the owner's name.
 
     @property
     def exists(self) -> bool:
@@ -43,9 +54,15 @@ class DiskEvidence:
         if not self.exists:
             self._open_newest_segment()
 
+    def restore(self, applied_index: int) -> None:
+        """Record that the stopped member has redeemed its restart tokens."""
+        self.establish()
+        self.record_progress(applied_index)
+        self.record_exit()
+
     def record_progress(self, applied_index: int) -> None:
         """Follow the running member, so that a replacement of its files is noticed after its exit."""
-        if self._is_segment_in_place():
+        if self.is_segment_in_place():
             self._applied_index = max(self._applied_index, applied_index)
             self._open_newest_segment()
 
@@ -55,7 +72,7 @@ class DiskEvidence:
     def is_disk_current(self) -> bool:
         """Return whether the log is the one that the exited process wrote. This blocks while it reads the log."""
         applied_index = self._applied_index
-        if not self._is_segment_in_place():
+        if not self.is_segment_in_place():
             return False
         position = read_log_state(self._data_directory).position
         is_unchanged = read_log_fingerprint(self._data_directory) == self._exit_fingerprint
@@ -65,8 +82,9 @@ class DiskEvidence:
         if self._segment:
             self._segment.close()
         self._segment, self._applied_index, self._exit_fingerprint = None, 0, None
+        self.held_tokens.clear()
 
-    def _is_segment_in_place(self) -> bool:
+    def is_segment_in_place(self) -> bool:
         segment = self._segment
         try:
             return segment is not None and os.path.samestat(os.fstat(segment.fileno()), Path(segment.name).stat())

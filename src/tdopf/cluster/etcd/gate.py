@@ -3,7 +3,7 @@
 An old copy of a data directory looks valid, and a member that votes from one can silently erase acknowledged writes.
 A stopped member therefore starts in one of three ways:
 
-1. If this supervisor has evidence that the directory is current, on that directory.
+1. If this supervisor has evidence that the directory is current, on that directory (see also ``restart_tokens``).
 2. If the other members have a quorum, after they have committed an entry without it (see ``rejoin``).
 3. As a recovery tells it to, after comparing the logs of enough members (see ``recovery``).
 """
@@ -21,6 +21,7 @@ from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, 
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
 from tdopf.cluster.etcd.rejoin import is_far_behind, prepare_rejoin
 from tdopf.cluster.etcd.repair_plan import Repair
+from tdopf.cluster.etcd.restart_tokens import HoldRequest, RedeemRequest, hold_token, redeem_held_token
 from tdopf.cluster.etcd.wal import EntryDigest, list_segments, read_entry_digests
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
@@ -91,11 +92,23 @@ class EtcdGate:
         members = await fetch_replayed_members(self._member.peers, [self._member.config], self._member.timeout_factor)
         return [parse_voter_url(member).url for member in members if not member.get("isLearner")]
 
+    def hold_token(self, request: HoldRequest) -> str:
+        if self._state.pid is None or not self._member.evidence.exists:
+            raise RefusedError(f"{request.member_name} does not run, or has not caught up")
+        return hold_token(self._member.evidence, request)
+
+    async def redeem_token(self, request: RedeemRequest) -> None:
+        member = self._member
+        if self._state.pid is None:  # Its log may have been replaced since its exit.
+            raise RefusedError(f"{request.member_name} does not run")
+        await redeem_held_token(member.evidence, member.data_directory, request)
+
     async def stop_member(self, request: GateRequest) -> MemberDisk:
         async with self._lock:
             await self._activity.cancel_all()
             # The recovery may leave this member out, and then relies on its staying stopped.
             self._member.evidence.clear()
+            self._member.tokens.is_redeemable = False
             self._recovery_id = request.recovery_id
             try:
                 return await self._member.read_disk()
@@ -135,33 +148,35 @@ class EtcdGate:
 
     async def _run_unprompted(self) -> int:
         member = self._member
-        if await member.has_current_disk():
-            needs_rejoin = (
-                self._has_failed
-                or not self._has_run
-                or member.keeps_exiting
-                or member.requested_repair is Repair.REJOIN
-                or await is_far_behind(member)
-            )
-            if not (needs_rejoin and await member.is_any_peer_serving()):
-                return await self._run_voter(StartMode.RESUME)
-        else:
-            await self._wait_for_quorum()
-        return await self._rejoin_cluster()
+        while not await member.has_current_disk():
+            if await self._wait_for_quorum():
+                return await self._rejoin_cluster()
+        needs_rejoin = (
+            self._has_failed
+            or not self._has_run
+            or member.keeps_exiting
+            or member.requested_repair is Repair.REJOIN
+            or await is_far_behind(member)
+        )
+        if needs_rejoin and await member.is_any_peer_serving():
+            return await self._rejoin_cluster()
+        return await self._run_voter(StartMode.RESUME)
 
-    async def _wait_for_quorum(self) -> None:
-        """Return when the other members serve. A recovery cancels the calling task."""
+    async def _wait_for_quorum(self) -> bool:
+        """Return True when the other members serve, or False with evidence. A recovery cancels the calling task."""
         start_time = blocked_time = time.monotonic()
         self._is_waiting = True
         try:
             while not await self._member.is_any_peer_serving():
+                if await self._member.redeem_tokens():
+                    return False
                 survey = await survey_members(self._context.config, self._context.rpc)
                 settings = self._member.get_settings()
                 try:
                     if survey.needs_recovery(time.monotonic() - start_time > settings.recovery_timeout_seconds):
-                        survey.check_feasibility()
-                        waited_seconds = time.monotonic() - blocked_time
-                        if not survey.errors or waited_seconds > settings.absent_member_timeout_seconds:
+                        survey.check_feasibility(settings.assurance)
+                        is_overdue = time.monotonic() - blocked_time > settings.absent_member_timeout_seconds
+                        if not survey.errors or is_overdue or settings.trusts_disks:
                             self._start_recovery(survey)
                     else:
                         blocked_time = time.monotonic()
@@ -170,14 +185,16 @@ class EtcdGate:
                     reasons = "; ".join([str(error), *(f"{name}: {text}" for name, text in survey.errors.items())])
                     self._state.record_problem(f"etcd has no quorum, and recovery is blocked: {reasons}")
                 await asyncio.sleep(_RETRY_SECONDS)
+            return True
         finally:
             self._is_waiting = False
 
     def _start_recovery(self, survey: Survey) -> None:
         async def recover_members() -> None:
             try:
+                context, assurance = self._context, self._member.get_settings().assurance
                 await recover_cluster(
-                    self._context.config, self._context.rpc, survey.probes, timeout_factor=self._member.timeout_factor
+                    context.config, context.rpc, survey.probes, assurance, self._member.timeout_factor
                 )
             except (RpcError, RecoveryBlockedError) as error:
                 logger.warning("recovery failed", extra={"error": str(error)})

@@ -50,14 +50,18 @@ def get_peer_urls(config: ClusterConfig) -> dict[str, str]:
     return {member.name: get_peer_url(member) for member in config.get_nodes(Role.ETCD)}
 
 
-async def write_barrier(etcd: EtcdClient) -> None:
-    """Commit an entry. If a member is stopped meanwhile, a majority without it then holds every earlier entry.
+def format_barrier_key(member_name: str) -> str:
+    return f"etcd/absent/{member_name}/"
+
+
+async def write_barrier(etcd: EtcdClient, member_name: str) -> None:
+    """Commit an entry that names a stopped member. A majority without it then holds every earlier entry.
 
     A deletion needs no space, so etcd accepts it beyond its quota too. The second one makes the members' logs record
     the first as committed.
     """
     for _ in range(2):
-        await etcd.transact([], [Delete("etcd/absent")])
+        await etcd.transact([], [Delete(format_barrier_key(member_name))])
 
 
 async def list_members(etcd: EtcdClient) -> list[Json]:

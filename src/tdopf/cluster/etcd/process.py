@@ -16,6 +16,7 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Address, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
 from tdopf.cluster.etcd.membership import get_peer_url
+from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.prctl import exit_with_parent, set_timer_slack
 
 # After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See journal/transport.md.
@@ -34,7 +35,18 @@ class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     recovery_timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 15.0
     # A recovery of all members tolerates more damaged disks, so one that could start without some waits this long.
     absent_member_timeout_seconds: Annotated[float, msgspec.Meta(ge=0)] = 30.0
+    # The longest orderly reboot that needs no operator beside a dead host, and the longest wait of `cluster resume`.
+    restart_token_lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 600.0
+    # With this, any majority resumes by itself at once, even after a power loss. It is off because a restored disk
+    # image, virtual machine or file system snapshot can then erase acknowledged writes. Turn it on only if no host is
+    # ever restored in such a way. See journal/reboot-beside-a-dead-host.md.
+    trusts_disks: bool = msgspec.field(default=False, name="trust_disks")
     corruption_check_interval_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
+
+    @property
+    def assurance(self) -> Assurance:
+        """That of a recovery which no operator has requested."""
+        return Assurance.NO_DISK_IMAGES if self.trusts_disks else Assurance.NONE
 
     def __post_init__(self) -> None:
         if not 5 * self.heartbeat_interval_ms <= self.election_timeout_ms <= 50_000:

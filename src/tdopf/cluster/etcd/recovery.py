@@ -29,6 +29,7 @@ from tdopf.cluster.etcd.recovery_plan import (
     StartMode,
     choose_empty_voters,
     exclude_abandoned_logs,
+    list_absent_token_holders,
     needs_recovery,
     plan_recovery,
 )
@@ -91,6 +92,9 @@ class Survey:
     def check_feasibility(self, assurance: Assurance = Assurance.NONE) -> None:
         """Raise the ``RecoveryBlockedError`` that a recovery would end in, without stopping any member."""
         plan_recovery({name: probe.disk for name, probe in self.probes.items()}, len(self.errors), assurance)
+
+    def list_absent_token_holders(self) -> list[str]:
+        return list_absent_token_holders({name: probe.disk for name, probe in self.probes.items()})
 
     def find_coordinator(self) -> str | None:
         return next((name for name, probe in self.probes.items() if probe.is_waiting), None)
@@ -177,7 +181,7 @@ async def fetch_entry_digests(
 
     def request_digests(name: str) -> asyncio.Future[list[EntryDigest]]:
         request = EntryRequest(name, first_index, last_index)
-        return rpc.call(_get_supervisor(config, name), READ_ENTRY_DIGESTS, request, timeout=timeout)
+        return rpc.call(get_supervisor_address(config, name), READ_ENTRY_DIGESTS, request, timeout=timeout)
 
     try:
         return await run_hedged([partial(request_digests, name) for name in names], _ENTRY_HEDGE_SECONDS, (RpcError,))
@@ -217,8 +221,8 @@ async def _find_conflicts(
 def _call_gate(
     config: ClusterConfig, rpc: RpcClient, method: Method[GateRequest, Reply], request: GateRequest, timeout: float
 ) -> asyncio.Future[Reply]:
-    return rpc.call(_get_supervisor(config, request.member_name), method, request, timeout=timeout)
+    return rpc.call(get_supervisor_address(config, request.member_name), method, request, timeout=timeout)
 
 
-def _get_supervisor(config: ClusterConfig, member_name: str) -> Address:
+def get_supervisor_address(config: ClusterConfig, member_name: str) -> Address:
     return config.get_host(config.get_node(member_name).host).address

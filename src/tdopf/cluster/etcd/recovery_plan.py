@@ -22,8 +22,9 @@ class Assurance(IntEnum):
     """What the operator has stated, in place of evidence."""
 
     NONE = 0
-    DISKS_ARE_CURRENT = 1  # No reachable member's directory is an old copy, and no former machine runs.
-    LOSS_IS_ACCEPTED = 2
+    NO_DISK_IMAGES = 1  # Every old copy is recognized as a copy.
+    DISKS_ARE_CURRENT = 2  # No running host's directory is an old copy, and no former machine runs.
+    LOSS_IS_ACCEPTED = 3
 
 
 # Of a member whose supervisor emptied its directory after a barrier write, and that has stored no entry since.
@@ -41,6 +42,7 @@ class MemberDisk(msgspec.Struct, frozen=True):
     has_failed: bool = False  # The log is unreadable, or etcd has lately exited on it several times in succession.
     is_witness: bool = False  # Its database is no unverified copy of another member's.
     has_foreign_voter: bool = False  # The voter is that of the host's former machine, which may be running it.
+    token_holders: tuple[str, ...] = ()  # The members that may still hold this one's restart tokens.
 
     @property
     def has_entries(self) -> bool:
@@ -91,15 +93,30 @@ def plan_recovery(
     started = ranking[: max(majority, sum(logs[name] == logs[ranking[0]] for name in ranking))]
     if absent_count and assurance < Assurance.DISKS_ARE_CURRENT:
         copies = [name for name in logs if disks[name].is_copy or disks[name].has_foreign_voter]
-        if len(logs) - max(len(copies), 1) < majority:
+        old_count = max(len(copies), int(assurance < Assurance.NO_DISK_IMAGES))
+        if len(logs) - old_count < majority:
             old_disks = f"the copied directories of {', '.join(copies)}" if copies else "one old disk"
             reason = f"the {len(logs)} reachable logs of {member_count} etcd members cannot outvote {old_disks}"
             raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
         # An absent member may have won a term with a vote that an old disk has forgotten. That term must not be reused.
-        if max(disks[name].vote_term for name in started) < max(disks[name].vote_term for name in logs):
+        if old_count and max(disks[name].vote_term for name in started) < max(disks[name].vote_term for name in logs):
             reason = "an unreachable etcd member may have won an election that the newest logs do not record"
             raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
+    if assurance < Assurance.LOSS_IS_ACCEPTED and (holders := list_absent_token_holders(disks)):
+        reason = f"{', '.join(holders)} may still hold a restart token, with which an image of a disk could vote"
+        raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
     return dict.fromkeys(started, StartMode.RESUME)
+
+
+def list_absent_token_holders(disks: Mapping[str, MemberDisk]) -> list[str]:
+    """Return the holders of the restart tokens that a recovery among ``disks`` would leave redeemable."""
+    unreached = [disk.token_holders for disk in disks.values() if disks.keys().isdisjoint(disk.token_holders)]
+    return sorted(set().union(*unreached))
+
+
+def count_token_holders(member_count: int) -> int:
+    """Return how many other members it takes for every majority without the stopping one to include one of them."""
+    return compute_majority(member_count) - 1
 
 
 def exclude_abandoned_logs(

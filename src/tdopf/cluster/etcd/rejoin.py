@@ -57,7 +57,7 @@ async def prepare_rejoin(
     The directory is replaced only if it cannot be used, and only after the database that replaces it was verified.
     Raises ``UnavailableError`` if no peer's supervisor has read its log within the timeout.
     """
-    await write_barrier(member.peers)
+    await write_barrier(member.peers, member.config.name)
     members = await list_members(member.peers)
     record = member.machine.record
     tag = record.generation if record.voter_tag is None else record.voter_tag

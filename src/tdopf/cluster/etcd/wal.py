@@ -11,6 +11,7 @@ from typing import NamedTuple
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 5
+_NORMAL_ENTRY = 0
 _VARINT, _LENGTH_DELIMITED = 0, 2
 _SECTOR_BYTES = 512
 _CRC32C_POLYNOMIAL, _CRC_MASK = 0x82F63B78, 0xFFFFFFFF
@@ -93,6 +94,17 @@ def read_entry_digests(
     """Return the entries from ``first_index`` on, as far as the log has them intact, up to ``last_index``."""
     entries = takewhile(_Record.has_valid_crc, _read_entries(data_directory, first_index, last_index, committed_only))
     return [EntryDigest(entry.fields[2], hashlib.sha256(entry.data).digest()) for entry in entries]
+
+
+def may_have_entry(data_directory: Path, first_index: int, key: bytes) -> bool:
+    """Return False only if no entry from ``first_index`` on, committed or not, has ``key`` or changes the members."""
+    if (position := read_log_state(data_directory).position) is None:
+        return True
+    if position.log_index < first_index:
+        return False
+    entries = _read_entries(data_directory, first_index, position.log_index, committed_only=False)
+    is_complete = len(entries) == position.log_index - first_index + 1
+    return not is_complete or any(entry.fields[1] != _NORMAL_ENTRY or key in bytes(entry.data) for entry in entries)
 
 
 def _read_entries(data_directory: Path, first_index: int, last_index: int, committed_only: bool) -> list[_Record]:

@@ -19,6 +19,7 @@ from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.rejoin import has_log_diverged
 from tdopf.cluster.etcd.replica_reads import ReplicaReader
+from tdopf.cluster.etcd.restart_tokens import HOLD_TOKEN, REDEEM_TOKEN, HoldRequest, RedeemRequest, leave_tokens
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.storage.settings import StorageSettings
@@ -53,6 +54,8 @@ class EtcdMembers:
             recovery.READ_ENTRY_DIGESTS: lambda request: self._get_member(request).gate.read_entry_digests(request),
             recovery.LIST_VOTER_URLS: lambda request: self._get_member(request).gate.list_voter_urls(),
             recovery.READ_REPLICA: lambda request: self._get_member(request).reader.read_ranges(request.ranges),
+            HOLD_TOKEN: lambda request: self._get_member(request).gate.hold_token(request),
+            REDEEM_TOKEN: lambda request: self._get_member(request).gate.redeem_token(request),
             FORWARD_READ: lambda read: self._context.etcd.answer_forwarded_read(read),
         }
 
@@ -73,6 +76,10 @@ class EtcdMembers:
             finally:
                 cleanup.cancel()
                 del self._enabled[config.name]
+
+    async def leave_restart_tokens(self) -> None:
+        """Call this once the members have stopped for good."""
+        await asyncio.gather(*(leave_tokens(self._context, *item) for item in self._evidence.items()))
 
     def is_enabled(self, member_name: str) -> bool:
         return member_name in self._enabled
@@ -123,7 +130,8 @@ class EtcdMembers:
             await asyncio.sleep(_SPACE_CHECK_INTERVAL_SECONDS)
 
     def _get_member(
-        self, request: recovery.GateRequest | recovery.EntryRequest | recovery.ReplicaRequest
+        self,
+        request: recovery.GateRequest | recovery.EntryRequest | recovery.ReplicaRequest | HoldRequest | RedeemRequest,
     ) -> _EnabledMember:
         if request.member_name not in self._enabled:
             raise RefusedError(f"etcd member {request.member_name} is not enabled on host {self._host_name}")

@@ -116,6 +116,7 @@ class Supervisor:
             # etcd stops last, so that the other nodes can release their leases.
             await cancel_tasks(task for node, task in self._tasks.items() if node.role is not Role.ETCD)
             await cancel_tasks(self._tasks.values())
+            await self._etcd_members.leave_restart_tokens()
             await asyncio.gather(*(client.close() for client in self._fork_clients.values()))
             logger.info("supervisor stopped")
 

@@ -1,6 +1,7 @@
 """Administrative changes to a running cluster."""
 
 import asyncio
+import itertools
 import logging
 import math
 import time
@@ -21,6 +22,7 @@ from tdopf.cluster.config.provisioning import get_host_directory, provision_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
 from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.etcd.process import EtcdSettings
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
@@ -86,6 +88,8 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
         assurance is Assurance.LOSS_IS_ACCEPTED,
     )
     await context.rpc.gather_replies(addresses, TRUST_MACHINE, accepts_data_loss, _TRUST_TIMEOUT_SECONDS)
+    if not accepts_data_loss:
+        await _wait_for_token_expiry(context)
     survey = await survey_members(context.config, context.rpc)
     needs_evidence = accepts_data_loss and not keeps_tokens
     required_generations = dict.fromkeys(Tokens.__struct_fields__, math.inf)
@@ -118,6 +122,22 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
         await _replace_saved_tokens(context, {})
     if has_record:
         await set_token_replacement(context, is_pending=False)
+
+
+async def _wait_for_token_expiry(context: ClusterContext) -> None:
+    for attempt in itertools.count():
+        survey = await survey_members(context.config, context.rpc)
+        holders = survey.list_absent_token_holders()
+        has_majority = len(survey.probes) > len(survey.errors)
+        if not (holders and has_majority and survey.needs_recovery(is_election_overdue=True)):
+            return
+        if not attempt:
+            logger.warning(
+                "waiting until the host of %s returns, or the restart token that it may hold expires: at most %g s",
+                ", ".join(holders),
+                context.config.get_settings("etcd", EtcdSettings).restart_token_lifetime_seconds,
+            )
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 async def _synchronize_storage_groups(context: ClusterContext) -> None:

@@ -10,6 +10,7 @@ import msgspec
 
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.schema import NodeConfig, Role
+from tdopf.cluster.etcd.process import EtcdSettings
 from tdopf.cluster.etcd.recovery import Survey, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
@@ -165,7 +166,7 @@ async def _find_resume_command(context: ClusterContext) -> str | None:
 def _format_resume_command(context: ClusterContext, survey: Survey) -> str | None:
     try:
         if survey.needs_recovery(is_election_overdue=False):
-            survey.check_feasibility()
+            survey.check_feasibility(context.config.get_settings("etcd", EtcdSettings).assurance)
     except RecoveryBlockedError as error:
         if error.required_assurance:
             options = ["--accept-data-loss"] if error.required_assurance is Assurance.LOSS_IS_ACCEPTED else []
