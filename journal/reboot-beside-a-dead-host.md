@@ -47,7 +47,12 @@ The simulation came first. In 5,000 seeds of 300 steps with three members, it lo
 an image, which was cut off before it caught up, and `resume` then started a lagging member beside it. The operator's statement
 therefore covers every running host, and not only the reachable ones.
 
-MEASUREMENTS
+With hosts in network namespaces on three cores of a saturated machine, and the dead hosts dropping all packets, four reboots each gave:
+
+| Replicas, dead hosts | Stop, s | From the start to a read of `latest`, s | To the next publication, s |
+|---|---|---|---|
+| 3, 1 | 2.5-2.7 | 10.1-10.2 | 11.4-12.0 |
+| 5, 2 | 2.5-2.8 | 10.1-10.4 | 12.4-12.7 |
 
 **Cost.** If the holder dies while the member is down and the dead host returns, `resume` waits for up to ten minutes.
 Two hosts that restart at once beside a dead one still need it.

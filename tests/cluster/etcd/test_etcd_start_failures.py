@@ -63,7 +63,8 @@ def test_serving_member_is_not_moved_before_an_earlier_successor_has_joined(tmp_
 
 
 def test_resume_repeats_a_recovery_in_which_a_member_fails_to_start(tmp_path, fault_path, monkeypatch):
-    with start_deployment(tmp_path, "abc", roles=["etcd"]) as cluster:
+    settings = {"etcd": {"restart_token_lifetime_seconds": 3}}  # Host b leaves one with host c.
+    with start_deployment(tmp_path, "abc", roles=["etcd"], settings=settings) as cluster:
         put_value(cluster, b"saved")
         for name in "abc":
             cluster.get_host(name).stop()

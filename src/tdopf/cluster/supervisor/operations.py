@@ -133,7 +133,8 @@ async def _wait_for_token_expiry(context: ClusterContext) -> None:
             return
         if not attempt:
             logger.warning(
-                "waiting until the host of %s returns, or the restart token that it may hold expires: at most %g s",
+                "waiting until the host of %s returns, or the restart token that it may hold expires: at most %g s. "
+                "If you will restore no disk image from this outage, --accept-data-loss --keep-tokens does not wait",
                 ", ".join(holders),
                 context.config.get_settings("etcd", EtcdSettings).restart_token_lifetime_seconds,
             )
