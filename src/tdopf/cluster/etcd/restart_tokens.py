@@ -15,6 +15,7 @@ from types import NoneType
 
 import msgspec
 
+from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import NodeConfig, Role
 from tdopf.cluster.etcd.evidence import DiskEvidence, HeldToken, LogFingerprint, read_log_fingerprint
 from tdopf.cluster.etcd.membership import format_barrier_key
@@ -22,7 +23,7 @@ from tdopf.cluster.etcd.process import EtcdSettings, get_data_directory
 from tdopf.cluster.etcd.recovery import get_supervisor_address
 from tdopf.cluster.etcd.recovery_plan import count_token_holders
 from tdopf.cluster.etcd.wal import LogState, may_have_entry, read_log_state
-from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import Method, RefusedError, RpcError
 from tdopf.filesystem.durability import remove_durably, write_durably
 
@@ -60,9 +61,10 @@ class _StopRecord(msgspec.Struct, frozen=True):
     applied_index: int
 
 
-async def leave_tokens(context: ClusterContext, member: NodeConfig, evidence: DiskEvidence) -> None:
+async def leave_tokens(directory: ClusterDirectory, rpc: RpcClient, member: NodeConfig, evidence: DiskEvidence) -> None:
     """Leave tokens for the stopped ``member``, if the others have a quorum with it but none without it."""
-    config, settings = context.config, context.config.get_settings("etcd", EtcdSettings)
+    config = directory.get_config()
+    settings = config.get_settings("etcd", EtcdSettings)
     peers = [peer for peer in config.get_nodes(Role.ETCD) if peer.host != member.host]
     if not (peers and evidence.exists) or settings.trusts_disks:
         return
@@ -71,18 +73,18 @@ async def leave_tokens(context: ClusterContext, member: NodeConfig, evidence: Di
     async def request_token(name: str) -> None:
         with suppress(RpcError):
             address, request = get_supervisor_address(config, name), HoldRequest(name, member.name, lifetime_seconds)
-            tokens[name] = await context.rpc.call(address, HOLD_TOKEN, request, timeout=_HOLD_TIMEOUT_SECONDS)
+            tokens[name] = await rpc.call(address, HOLD_TOKEN, request, timeout=_HOLD_TIMEOUT_SECONDS)
 
     await asyncio.gather(*(request_token(peer.name) for peer in peers))
-    data_directory = get_data_directory(context.directory, member.name)
+    data_directory = get_data_directory(directory, member.name)
     with suppress(OSError):  # The member then starts as after a power loss.
         if len(tokens) == count_token_holders(len(config.get_nodes(Role.ETCD))) and evidence.is_disk_current():
-            generation, fingerprint = context.directory.machine.record.generation, read_log_fingerprint(data_directory)
+            generation, fingerprint = directory.machine.record.generation, read_log_fingerprint(data_directory)
             log = read_log_state(data_directory)
             record = _StopRecord(
                 tokens, time.time(), lifetime_seconds, generation, fingerprint, log, evidence.applied_index
             )
-            with context.directory.release_config_space():
+            with directory.release_config_space():
                 write_durably(_get_record_path(data_directory), msgspec.json.encode(record))
             logger.info("left restart tokens", extra={"node": member.name, "holders": sorted(tokens)})
 
@@ -90,9 +92,9 @@ async def leave_tokens(context: ClusterContext, member: NodeConfig, evidence: Di
 class OwnTokens:
     """The tokens that an earlier supervisor has left for a member."""
 
-    def __init__(self, context: ClusterContext, member_name: str) -> None:
-        self._context, self._member_name = context, member_name
-        self._data_directory = get_data_directory(context.directory, member_name)
+    def __init__(self, directory: ClusterDirectory, rpc: RpcClient, member_name: str) -> None:
+        self._directory, self._rpc, self._member_name = directory, rpc, member_name
+        self._data_directory = get_data_directory(directory, member_name)
         self._redeemer_id, self._load_time = uuid.uuid4().hex, time.monotonic()
         self._record: _StopRecord | None = None
         with suppress(OSError, msgspec.DecodeError):
@@ -108,15 +110,15 @@ class OwnTokens:
 
     async def redeem_tokens(self, read_log: Callable[[], Awaitable[LogState | None]]) -> int | None:
         """Return the member's applied index if its log is current. This succeeds at most once."""
-        context, record = self._context, self._record
+        directory, rpc, record = self._directory, self._rpc, self._record
         if not (record and self.is_redeemable):
             return None
         commit_index = max(record.log.commit_index, record.applied_index)
         try:
             for name, token in record.tokens.items():
                 request = RedeemRequest(name, self._member_name, token, commit_index, self._redeemer_id)
-                address = get_supervisor_address(context.config, name)
-                await context.rpc.call(address, REDEEM_TOKEN, request, timeout=_REDEEM_TIMEOUT_SECONDS)
+                address = get_supervisor_address(directory.get_config(), name)
+                await rpc.call(address, REDEEM_TOKEN, request, timeout=_REDEEM_TIMEOUT_SECONDS)
         except RpcError as error:
             logger.debug("restart token was not redeemed", extra={"node": self._member_name, "error": str(error)})
             return None
@@ -124,7 +126,7 @@ class OwnTokens:
         state = (
             await read_log(),
             read_log_fingerprint(self._data_directory),
-            context.directory.machine.record.generation,
+            directory.machine.record.generation,
         )
         return record.applied_index if state == (record.log, record.fingerprint, record.generation) else None
 

@@ -79,7 +79,8 @@ class EtcdMembers:
 
     async def leave_restart_tokens(self) -> None:
         """Call this once the members have stopped for good."""
-        await asyncio.gather(*(leave_tokens(self._context, *item) for item in self._evidence.items()))
+        directory, rpc = self._context.directory, self._context.rpc
+        await asyncio.gather(*(leave_tokens(directory, rpc, *item) for item in self._evidence.items()))
 
     def is_enabled(self, member_name: str) -> bool:
         return member_name in self._enabled
