@@ -1,12 +1,15 @@
 """The real day: 288 forecasts of a PGLib network with public feeders, PV, batteries and wind at negative offers.
 
     python -m benchmarks.real_day --feeders 2400
+    python -m benchmarks.real_day --secure --feeders 2400
     python -m benchmarks.real_day --as-found --feeders 100 --case rts_gmlc
     python -m benchmarks.real_day --feeders 200 --case case2312_goc --local --hours 6-8 17.5-19
     PYTHONPATH=OTHER_CHECKOUT/src python -m benchmarks.real_day
 
 The as-found day has the feeders' own ratings, 0.95-1.05 pu, emergency limits, load shedding, six more utility models,
-a line outage and a generator trip.
+a line outage and a generator trip. The secure day adds N-1 security, a reserve and interface limits. A result that
+falls back to a dispatch without security, or has an unpriced overload, counts as infinite latency. For the costs and
+the outages without a power flow of the plain optimum, run the day with --local --screen instead of --security.
 
 Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
 after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
@@ -29,6 +32,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.measurement import print_report, summarize_values
+from benchmarks.real_day import security
 from testbed.real_day.devices import DeviceCounter
 from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealDay, format_forecast_time
 
@@ -48,10 +52,12 @@ class Sample:
     summary: dict[str, Any] = field(default_factory=dict)  # Empty unless published.
     operations: dict[str, int] = field(default_factory=dict)
     phase_seconds: dict[str, float] = field(default_factory=dict)
+    unpriced_counts: dict[str, int] = field(default_factory=dict)  # Of the violations after outages, by unit.
 
     @property
     def latency_seconds(self) -> float:
-        return self.elapsed_seconds if self.summary else math.inf
+        is_whole = self.summary and not security.is_fallback(self.summary) and "MVA" not in self.unpriced_counts
+        return self.elapsed_seconds if is_whole else math.inf
 
     @property
     def iteration_count(self) -> float:
@@ -75,6 +81,7 @@ def write_grid(directory: Path, options: argparse.Namespace) -> None:
     arguments = [f"--{name}={value}" for name, value in values.items() if value is not None]
     arguments += ["--as-found"] * options.as_found + ["--without-shortage"] * options.without_shortage
     arguments += ["--reserves"] * options.reserves + ["--interfaces"] * options.interfaces
+    arguments += ["--security"] * options.security
     root = Path(__file__).resolve().parents[2]
     environment = os.environ | {"PYTHONPATH": f"{root}:{root / 'src'}"}
     subprocess.run([sys.executable, "-m", "testbed.real_day", directory, *arguments], env=environment, check=True)
@@ -84,7 +91,7 @@ def open_driver(directory: Path, options: argparse.Namespace) -> AbstractContext
     if options.local:
         from benchmarks.real_day import local
 
-        return local.open_driver(directory, options.processes)
+        return local.open_driver(directory, options.processes, options.screen)
     from benchmarks.real_day import cluster
 
     return cluster.open_driver(directory, options.processes, options.set)
@@ -100,6 +107,7 @@ def run_intervals(driver: Any, day: RealDay, indices: range) -> Iterator[Sample]
             is_cold = False
             sample.phase_seconds = outcome.phase_seconds
             sample.summary = json.loads(outcome.files["summary.json"])
+            sample.unpriced_counts = security.count_unpriced_violations(outcome.files)
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
             day.advance_storage(outcome.files["ders.parquet"])
         print(format_sample(sample), flush=True)
@@ -114,6 +122,10 @@ def format_sample(sample: Sample) -> str:
     )
     if sample.unserved_mw:
         details += f"  {sample.unserved_mw:.2f} MW shed"
+    if counts := sample.summary.get("security_details"):
+        unpriced = "".join(f", {count} unpriced in {unit}" for unit, count in sample.unpriced_counts.items())
+        details += f"  {sample.summary['security']}: {counts['penalty_cost']:.0f} $/h, "
+        details += f"{counts['unsolved_count']} without a power flow{unpriced}"
     return f"{sample.time} {sample.elapsed_seconds:7.2f} s  {details}"
 
 
@@ -135,6 +147,10 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
         for kind, states in _SHORTAGE_STEPS.items():
             group = [sample for last, sample in steps if (last.unserved_mw > 0, sample.unserved_mw > 0) == states]
             report[f"iterations of {kind} shortages"] = summarize_values(sample.iteration_count for sample in group)
+    if screened := [sample for sample in published if sample.summary.get("security")]:
+        report |= security.summarize_security(
+            [sample.summary for sample in screened], [sample.unpriced_counts for sample in screened]
+        )
     report["core-seconds per warm interval"] = summarize_values(sample.core_seconds for sample in warm)
     report["warm starts abandoned"] = sum(not sample.summary["warm_started"] for sample in warm if sample.summary)
     operations: Counter[str] = Counter()
@@ -162,6 +178,9 @@ def main() -> None:
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true", help="run the as-found day")
     parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
+    parser.add_argument("--secure", action="store_true", help="--as-found --security --reserves --interfaces")
+    parser.add_argument("--security", action="store_true", help="secure every branch and generator outage")
+    parser.add_argument("--screen", action="store_true", help="with --local: report the excesses of an unsecured day")
     parser.add_argument("--reserves", action="store_true", help="hold spinning reserve for the largest unit")
     parser.add_argument("--interfaces", action="store_true", help="limit the imports of up to four areas")
     parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
@@ -176,6 +195,10 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.NAME=VALUE", help="a cluster setting")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the report and every sample to FILE")
     options = parser.parse_args()
+    if options.secure:
+        options.as_found = options.security = options.reserves = options.interfaces = True
+    if options.screen and (options.security or not options.local):
+        parser.error("--screen needs --local, and excludes --security and --secure")
 
     samples: list[Sample] = []
     with tempfile.TemporaryDirectory(prefix="tdopf-benchmark-") as temporary:

@@ -14,6 +14,7 @@ import psutil
 
 from benchmarks.measurement import sum_cpu_seconds
 from benchmarks.real_day.outcome import RESULT_FILES, Outcome
+from benchmarks.real_day.security import VIOLATIONS_FILE
 from tdopf.client import Client
 
 _INTERVAL_SECONDS = 300.0
@@ -54,6 +55,8 @@ class ClusterDriver:
         phase_seconds = {"ingest": ingest_seconds, **result.info.phase_seconds}
         phase_seconds["publish and read"] = elapsed_seconds - sum(phase_seconds.values())
         files = {name: result.read_file(name) for name in RESULT_FILES}
+        if VIOLATIONS_FILE in result.file_sizes:
+            files[VIOLATIONS_FILE] = result.read_file(VIOLATIONS_FILE)
         return Outcome(elapsed_seconds, core_seconds, files, phase_seconds=phase_seconds)
 
     def _extrapolate_core_seconds(self, initial_cpu_seconds: float, started: float) -> float:

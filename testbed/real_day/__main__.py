@@ -20,6 +20,7 @@ def main():
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true")
     parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
+    parser.add_argument("--security", action="store_true", help="secure every branch and generator outage")
     parser.add_argument("--reserves", action="store_true", help="hold spinning reserve for the largest unit")
     parser.add_argument("--interfaces", action="store_true", help="limit the imports of up to four areas")
     parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
@@ -32,6 +33,8 @@ def main():
     directory, arguments = options.directory, {"seed": options.seed} | (AS_FOUND_OPTIONS if options.as_found else {})
     if options.without_shortage:
         arguments.pop("shortage", None)
+    if options.security:
+        arguments["security"] = {}
     if options.secondary_cost_scale is not None:
         arguments["secondary_cost_scale"] = options.secondary_cost_scale
     if options.case == "rts_gmlc":
