@@ -52,11 +52,11 @@ class Sample:
     summary: dict[str, Any] = field(default_factory=dict)  # Empty unless published.
     operations: dict[str, int] = field(default_factory=dict)
     phase_seconds: dict[str, float] = field(default_factory=dict)
-    unpriced_counts: dict[str, int] = field(default_factory=dict)  # Of the violations after outages, by unit.
+    unpriced_counts: dict[str, int] | None = None  # Of the violations after outages, by unit.
 
     @property
     def latency_seconds(self) -> float:
-        is_whole = self.summary and not security.is_fallback(self.summary) and "MVA" not in self.unpriced_counts
+        is_whole = self.summary and not security.is_fallback(self.summary) and "MVA" not in (self.unpriced_counts or ())
         return self.elapsed_seconds if is_whole else math.inf
 
     @property
@@ -123,7 +123,7 @@ def format_sample(sample: Sample) -> str:
     if sample.unserved_mw:
         details += f"  {sample.unserved_mw:.2f} MW shed"
     if counts := sample.summary.get("security_details"):
-        unpriced = "".join(f", {count} unpriced in {unit}" for unit, count in sample.unpriced_counts.items())
+        unpriced = "".join(f", {count} unpriced in {unit}" for unit, count in (sample.unpriced_counts or {}).items())
         details += f"  {sample.summary['security']}: {counts['penalty_cost']:.0f} $/h, "
         details += f"{counts['unsolved_count']} without a power flow{unpriced}"
     return f"{sample.time} {sample.elapsed_seconds:7.2f} s  {details}"

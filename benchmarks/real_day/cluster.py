@@ -55,7 +55,7 @@ class ClusterDriver:
         phase_seconds = {"ingest": ingest_seconds, **result.info.phase_seconds}
         phase_seconds["publish and read"] = elapsed_seconds - sum(phase_seconds.values())
         files = {name: result.read_file(name) for name in RESULT_FILES}
-        if VIOLATIONS_FILE in result.file_sizes:
+        if VIOLATIONS_FILE in result.info.file_sizes:
             files[VIOLATIONS_FILE] = result.read_file(VIOLATIONS_FILE)
         return Outcome(elapsed_seconds, core_seconds, files, phase_seconds=phase_seconds)
 

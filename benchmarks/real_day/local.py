@@ -41,7 +41,7 @@ class LocalDriver:
         from tdopf.results.security import CaseScreening
 
         header, summary = self._index.header, json.loads(files["summary.json"])
-        screening = CaseScreening(header, forecast, SecurityPolicy(), self._solver)
+        screening = CaseScreening(header, forecast, SecurityPolicy(), self._solver.screening_pool)
         report = screening.report_security(decode_transmission_solution(header, files), None)[0].summary
         summary |= {"security": report.status, "security_details": report.details}
         summary["penalty_cost"] += report.details["penalty_cost"]

@@ -13,10 +13,10 @@ VIOLATIONS_FILE = "security_violations.parquet"
 _FAILED_STAGE = "secured:failed"
 
 
-def count_unpriced_violations(files: Mapping[str, bytes]) -> dict[str, int]:
+def count_unpriced_violations(files: Mapping[str, bytes]) -> dict[str, int] | None:
     """Return the counts by unit: MVA for overloads, pu for voltages, and MW for a lack of generation."""
     if VIOLATIONS_FILE not in files:
-        return {}
+        return None
     rows = pq.read_table(io.BytesIO(files[VIOLATIONS_FILE]), columns=["unit", "is_priced"]).to_pylist()
     return dict(Counter(row["unit"] for row in rows if not row["is_priced"]))
 
@@ -27,14 +27,18 @@ def is_fallback(summary: Mapping[str, Any]) -> bool:
     return bool(stages) and stages[-1].startswith(_FAILED_STAGE)
 
 
-def summarize_security(summaries: Sequence[Mapping[str, Any]], unpriced: Sequence[Mapping[str, int]]) -> dict[str, Any]:
+def summarize_security(
+    summaries: Sequence[Mapping[str, Any]], unpriced: Sequence[Mapping[str, int] | None]
+) -> dict[str, Any]:
     """Both arguments have one entry per published result."""
     details = [summary["security_details"] for summary in summaries]
     return {
         "security": dict(Counter(summary["security"] for summary in summaries)),
         "fallbacks without security": sum(map(is_fallback, summaries)),
-        "results with an unpriced excess": {
-            name: sum(unit in counts for counts in unpriced)
+        "results with an unpriced excess": "not counted"
+        if None in unpriced
+        else {
+            name: sum(unit in (counts or ()) for counts in unpriced)
             for name, unit in (("overload", "MVA"), ("voltage", "pu"), ("generation", "MW"))
         },
         "outages without a power flow": summarize_values(each["unsolved_count"] for each in details),

@@ -4,10 +4,10 @@ from collections.abc import Mapping
 
 from tdopf.formats.result.contingencies import ContingencyReport, convert_security_report
 from tdopf.formats.result.decoding import decode_summary, decode_transmission_solution
+from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import GridHeader
 from tdopf.results.contingencies import screen_solution
-from tdopf.results.screening import SerialScreeningPool
 
 
 def screen_result(
@@ -16,4 +16,6 @@ def screen_result(
     if header.settings.security:
         return convert_security_report(decode_summary(files), files)
     solution = decode_transmission_solution(header, files)
-    return screen_solution(header, forecast or create_empty_forecast(header), solution, SerialScreeningPool())
+    return screen_solution(
+        header, forecast or create_empty_forecast(header), solution, LocalScreeningPool(process_count)
+    )
