@@ -74,7 +74,9 @@ def test_reserve_does_not_use_the_ramp(tmp_path):
 
 
 def test_requirement_is_hard_without_a_shortage_table(tmp_path):
-    with pytest.raises(InfeasibleError, match=r"reserve\.1: the reserve is 15[.\d]* MW below the requirement of 70 MW"):
+    with pytest.raises(
+        InfeasibleError, match=r"reserve\.1: the reserve is 15(\.0[01])? MW below the requirement of 70 MW"
+    ):
         solve_rows(read_two_bus_grid(tmp_path, FIELDS), "element,requirement_mw\nreserve.1,70")
 
 

@@ -58,3 +58,18 @@ def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
     assert required_count < unlimited_count
     for iteration_budget in (run_count + 1, unlimited_count - 1):
         assert sum(list_iteration_counts(iteration_budget)) <= iteration_budget + sum(confinement_counts)
+
+
+@pytest.mark.parametrize("create_case", [create_holding_case, create_held_limit_case])
+def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path, create_case):
+    grid, table = create_case(tmp_path)
+    forecast = parse_forecast(table, index_grid(grid)) if table else None
+
+    def solve_with_budget(iteration_budget):
+        options = replace(DEFAULT_OPTIONS, release_barrier=0.0, search_work_limit=iteration_budget * len(grid.feeders))
+        summary = json.loads(solve_grid(grid, forecast, process_count=1, options=options)["summary.json"])
+        return summary["master_iterations"], any("search budget" in warning for warning in summary["warnings"])
+
+    (run_count, is_omitted), (_, is_unlimited_cut_short) = solve_with_budget(0), solve_with_budget(10_000)
+    assert is_omitted and not is_unlimited_cut_short
+    assert solve_with_budget(run_count + 1) == (run_count + 1, True)

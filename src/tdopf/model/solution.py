@@ -49,3 +49,4 @@ class SolveStatistics:
     warm_started: bool
     max_kkt_residual: float = 0.0  # The largest such residual of any feeder or master variable; at most 1e-4.
     solve_path: tuple[str, ...] = ()  # "stage:outcome:iterations" of each stage of the solve.
+    is_cut_short: bool = False  # The search budget has omitted or interrupted a search for a cheaper solution.

@@ -56,3 +56,11 @@ def test_part_that_does_not_converge_gives_no_verdict():
         solve_network(network)
     with pytest.raises(ConvergenceError, match="could not exclude all of their parts"):
         solve_with_curve_branching(solve_network, network)
+
+
+def test_result_counts_the_stages_and_iterations_of_every_part():
+    statistics = solve_transmission(create_network_with_notch((60, 125))).statistics
+    entries = [entry.split(":") for entry in statistics.solve_path]
+    assert entries[0][:2] == ["cold", "failed"]
+    assert sum(stage == "cold" for stage, *_ in entries) > 1
+    assert sum(int(count) for *_, count in entries) == statistics.master_iterations

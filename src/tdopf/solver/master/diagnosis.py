@@ -27,7 +27,7 @@ from tdopf.solver.transmission.constraints.angles import AngleLimits
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterProblem
 from tdopf.solver.transmission.report import list_violated_limits
-from tdopf.solver.transmission.start import compute_reactive_peak_dispatch, mirror_dispatch
+from tdopf.solver.transmission.start import mirror_dispatch
 
 _QUOTED_COUNT = 3
 _MIRRORED_STAGE = "mirrored_diagnosis"
@@ -35,6 +35,7 @@ _SEARCH_ATTEMPT_LIMIT = 2
 _AREA_LIMIT = 4  # Of the areas whose flows are reversed one after another.
 _FURTHER_SEARCH_LIMIT = 3  # Each finds causes that are at least ten times smaller than the last one's.
 _PERSISTENCE_FACTOR = 2.0  # An independent imbalance has the size that it had in the first search, within this factor.
+_WIDESPREAD_BUS_COUNT = 100
 _RESISTING_FEEDER_LIMIT = 20  # Of the feeders without a violation whose devices are examined.
 
 
@@ -136,14 +137,6 @@ def diagnose_case(
             verdict = _build_verdict(iterate, certificate)
     if is_surplus and _search_mirrored_dispatches(iterate, first_point, find_certificate):
         return None
-    if (dispatch := compute_reactive_peak_dispatch(iterate.problem, first_point)) is not None:
-        with suppress(ConvergenceError):
-            if not (certificate := find_certificate("curve_peaks", dispatch, options.local_search_barrier)):
-                return None
-            if certificate.penalty < verdict.certificate.penalty and certificate.is_conclusive(
-                options.certificate_margin
-            ):
-                verdict = _build_verdict(iterate, certificate)
     if not verdict.certificate.is_conclusive(options.certificate_margin):
         raise ConvergenceError("did not converge: the search stopped where a redispatch still lowers the violation")
     return verdict
@@ -267,7 +260,7 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
     # A large imbalance must not hide the limits' part of the smallest listed one. If that search fails, the sum counts.
     squares = np.square(verdict.imbalances)
     smallest_share = max(squares[squares >= fraction**2 * squares.max()].min() / squares.sum(), fraction**2)
-    for share in sorted({smallest_share, 1.0}):
+    for share in (1.0,) if _is_widespread(verdict) else sorted({smallest_share, 1.0}):
         if fraction * share * first.balance_penalty >= first.limit_penalty:
             break
         ratio = fraction**2 * share * first.balance_penalty / first.limit_penalty
@@ -300,7 +293,7 @@ def add_independent_causes(
     listed imbalances removed from the loads: their consequences vanish, and an independent cause keeps its size.
     If a feeder is at fault too, those searches omit the feeders' limits.
     """
-    if not isinstance(error, InfeasibleError) or "" not in error.violations:
+    if not isinstance(error, InfeasibleError) or "" not in error.violations or _is_widespread(verdict):
         return error
     ignores_feeder_limits = verdict.ignores_feeder_limits or len(error.violations) > 1
     network, options, latest = iterate.problem.network, iterate.problem.options, error.violations[""]
@@ -342,6 +335,11 @@ def add_independent_causes(
     return _set_transmission_limits(error, limits)
 
 
+def _is_widespread(verdict: Verdict) -> bool:
+    """Return whether so many buses share the active imbalance that any omitted row is below a thousandth of it."""
+    return bool(abs(verdict.imbalances[:, 0].sum()) > _WIDESPREAD_BUS_COUNT * abs(verdict.imbalances).max())
+
+
 def _is_imbalance_persistent(first: Verdict, further: Verdict, row: int) -> bool:
     """The first search's imbalance may be larger by any factor if its barrier can explain the penalty."""
     imbalance, certificate = first.imbalances.flat[row], first.certificate
@@ -365,18 +363,21 @@ def is_feasible(
     pool: FeederPool,
     options: SolverOptions,
     shortage: ShortagePolicy | None = None,
+    observe: Observer | None = None,
     path: SolvePath | None = None,
 ) -> bool:
     """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
     iterate = CoupledIterate(
-        MasterProblem(network, options).permit_shortage(shortage),
+        MasterProblem(network, replace(options, network_amount_tolerance=np.inf)).permit_shortage(shortage),
         Attachment(network, feeder_names, feeder_bus_numbers),
         pool,
         path,
     )
     with suppress(ConvergenceError):
         return (
-            iterate.path.repeat_after_state_loss("ramp_test", partial(diagnose_case, iterate, stage="ramp_test"))
+            iterate.path.repeat_after_state_loss(
+                "ramp_test", partial(diagnose_case, iterate, observe, stage="ramp_test")
+            )
             is None
         )
     return False

@@ -73,7 +73,8 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     limit_penalty = excess @ iterate.z
     if limit_penalty and (balance * iterate.y).sum() < np.median(iterate.s * iterate.z) < limit_penalty:
         balance = np.zeros_like(balance)
-    groups.insert(0, (balance.ravel(), abs(balance).ravel(), partial(_create_balance_row, point)))
+    balance, listed_balance = _complete_imbalances(balance, limit_penalty * softness.balance, fraction)
+    groups.insert(0, (listed_balance.ravel(), abs(balance).ravel(), partial(_create_balance_row, point)))
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
@@ -92,6 +93,20 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
         np.array([row.bound for row in rows]),
         encode_names([row.unit for row in rows]),
     )
+
+
+def _complete_imbalances(balance: FloatArray, limit_part: float, fraction: float) -> tuple[FloatArray, FloatArray]:
+    """Return ``balance`` scaled so that all of it removes the whole penalty, and so that its listed rows alone do.
+
+    The search spreads a shortage over every bus and limit that relieves it, in proportion to its multiplier. To first
+    order, a correction must have the same sum of multipliers times amounts. ``limit_part`` is the limits' sum, in units
+    of ``balance**2``. If it is over ``fraction`` of the imbalances', it can be of a cause that they do not relieve.
+    """
+    squares = np.square(balance)
+    if not (total := squares.sum()):
+        return balance, balance
+    penalty = total + (limit_part if limit_part < fraction * total else 0.0)
+    return balance * penalty / total, balance * penalty / squares[squares > fraction**2 * squares.max()].sum()
 
 
 def _create_balance_row(point: MasterPoint, row: int, deficit_pu: float) -> Violation:

@@ -68,9 +68,6 @@ class AngleLimits(SoftFamily):
     def compute_row_scales(self) -> FloatArray:
         return np.ones(len(self))
 
-    def widen_limits(self, distance: FloatArray) -> Self:
-        return replace(self, limit=self.limit + distance)
-
     def describe_violation(
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:

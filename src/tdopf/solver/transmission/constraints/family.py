@@ -163,10 +163,6 @@ class SoftFamily(ConstraintFamily):
         """Return the decrease of each row at its limit, per pu or radian of the limited quantity."""
 
     @abstractmethod
-    def widen_limits(self, distance: FloatArray) -> Self:
-        """Return the family with each limit moved outward by ``distance``, in pu or radians."""
-
-    @abstractmethod
     def describe_violation(
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:

@@ -91,9 +91,6 @@ class FlowLimits(SoftFamily):
     def compute_row_scales(self) -> FloatArray:
         return 2 * np.sqrt(self.weight)
 
-    def widen_limits(self, distance: FloatArray) -> Self:
-        return replace(self, weight=(self.weight**-0.5 + distance) ** -2)
-
     def describe_violation(
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:

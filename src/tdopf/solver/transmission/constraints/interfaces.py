@@ -67,9 +67,6 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
     def compute_row_scales(self) -> FloatArray:
         return np.ones(len(self))
 
-    def widen_limits(self, distance: FloatArray) -> Self:
-        return replace(self, limit=self.limit - self.side * distance)
-
     def describe_violation(
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:

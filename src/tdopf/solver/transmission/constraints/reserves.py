@@ -100,9 +100,6 @@ class ReserveRequirements(_LinearRows, SoftFamily):
     def compute_row_scales(self) -> FloatArray:
         return np.ones(len(self))
 
-    def widen_limits(self, distance: FloatArray) -> Self:
-        return replace(self, constant=self.constant + distance)
-
     def describe_violation(
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:
