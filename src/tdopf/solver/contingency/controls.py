@@ -8,26 +8,15 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tdopf.solver.contingency.island import IslandNetwork, IslandSources
-from tdopf.solver.contingency.lane_state import (
-    CONVERGED,
-    FAILED,
-    IDLE,
-    RUNNING,
-    STARTING,
-    LaneCases,
-    LaneControls,
-    LaneVectors,
-    SingleArray,
-)
-from tdopf.solver.contingency.lanes import LANE_COUNT
-from tdopf.solver.contingency.sweep import get_lane_voltage
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_kernel, compile_subroutine
+from tdopf.solver.contingency.dense_lu import append_border, solve_dense_system
+from tdopf.solver.contingency.lane_state import CONVERGED, FAILED, RUNNING, STARTING, LaneCases, LaneControls, LaneState
+from tdopf.solver.contingency.lanes import LANE_COUNT, compare_greater, load_lanes, store_lanes
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 
 _STEP_LIMIT = 40
 _SWITCHING_ROUND_LIMIT = 3  # Per step.
-_RELEASED = 2  # A temporary value of ``side``.
 _RETURN_COUNT_MAX = 100  # Within int8.
+NEVER_RETURNS = -1  # The ``return_count`` of a site that is lost or has no range.
 
 
 class LaneSettings(NamedTuple):
@@ -41,189 +30,156 @@ class LaneSettings(NamedTuple):
     max_return_count: int
 
 
-def _compute_dot_product(left: SingleArray, right: SingleArray, count: int) -> Any:
-    total = np.float32(0)
-    for index in range(np.uint64(count)):
-        total += left[index] * right[index]
-    return total
-
-
-_sum_products = compile_kernel(_compute_dot_product, _nrt=False, fastmath={"contract", "reassoc"})
-
-
-@compile_subroutine
-def add_scaled(target: SingleArray, factor: Any, source: SingleArray) -> None:
-    for index in range(len(target)):
-        target[index] += factor * source[index]
-
-
-@compile_subroutine
-def update_lane_limits(
-    network: IslandNetwork,
-    sources: IslandSources,
-    vectors: LaneVectors,
-    cases: LaneCases,
-    limits: Any,
-    lane: int,
-    is_initial: bool,
-) -> None:
-    """Evaluate the limits that depend on the voltage, at the operating point if ``is_initial``."""
-    for source in sources.curve_source:
-        for side in range(2):
-            limits[lane, side, sources.site[source]] = cases.constant_limits[lane, side, sources.site[source]]
-    for curve, source in enumerate(sources.curve_source):
-        site, side, values = sources.site[source], sources.curve_side[curve], sources.curve_values[curve]
-        row = sources.site_row[site]
-        magnitude = abs(network.base_voltage[row] if is_initial else get_lane_voltage(vectors.voltage, row, lane))
-        limit = values[0] + magnitude * (values[1] + magnitude * values[2])
-        if sources.curve_is_root[curve]:
-            limit = (2 * side - 1) * np.sqrt(max(limit, 0.0))
-        if cases.is_running[lane, source]:
-            limits[lane, side, site] += min(max(limit, values[3]), values[4])
-        vectors.injection[site, 2, lane] = (limits[lane, 0, site] + limits[lane, 1, site]) / 2
-
-
-@compile_in_place
-def update_limits(
-    network: IslandNetwork, sources: IslandSources, vectors: LaneVectors, cases: LaneCases, limits: Any
-) -> None:
-    for lane in range(LANE_COUNT):
-        if cases.status[lane] != IDLE:
-            update_lane_limits(network, sources, vectors, cases, limits, lane, False)
+@compile_inline
+def limit_site(state: LaneState, lane: int, site: Any, side: Any) -> None:
+    controls = state.controls
+    controls.side[lane, site], controls.limited[lane, controls.limited_count[lane]] = side, site
+    controls.limited_count[lane] += 1
+    state.vectors.limited_bits[site] |= 1 << lane
 
 
 @compile_inline
-def _get_active_limit(controls: LaneControls, lane: int, site: Any) -> float:
-    if controls.return_count[lane, site] < 0:
-        return (controls.limits[lane, 0, site] + controls.limits[lane, 1, site]) / 2
-    return controls.limits[lane, int(controls.side[lane, site] > 0), site]
+def _get_active_limit(cases: LaneCases, controls: LaneControls, lane: int, site: Any) -> float:
+    if controls.return_count[lane, site] == NEVER_RETURNS:
+        return (cases.limits[lane, 0, site] + cases.limits[lane, 1, site]) / 2
+    return cases.limits[lane, int(controls.side[lane, site] > 0), site]
 
 
 @compile_inline
 def _get_derivative(controls: LaneControls, lane: int, site: Any, moved_site: Any) -> Any:
-    value = controls.demand_by_setpoint[moved_site, site]
+    value = controls.intact.demand_by_setpoint[moved_site, site]
     for port in range(4):
         value += controls.demand_by_port[lane, port, site] * controls.port_by_setpoint[lane, port, moved_site]
     return value
 
 
 @compile_subroutine
-def _move_setpoints(controls: LaneControls, lane: int, sites: Any) -> None:
+def _move_setpoints(controls: LaneControls, setpoint_step: Any, lane: int, sites: Any) -> None:
     """Add ``limited_step`` to the setpoints of ``sites``, and predict the change of Q."""
+    intact, change, panel_count = controls.intact, controls.demand_change, len(controls.demand_change) // LANE_COUNT
+    first = second = third = fourth = np.float32(0)
     for index, site in enumerate(sites):
-        controls.setpoint[site] += controls.limited_step[index]
-        add_scaled(controls.demand_change, controls.limited_step[index], controls.demand_by_setpoint[site])
-    for port in range(4):
-        total = np.float32(0)
-        for index, site in enumerate(sites):
-            total += controls.port_by_setpoint[lane, port, site] * controls.limited_step[index]
-        add_scaled(controls.demand_change, total, controls.demand_by_port[lane, port])
+        step, by_setpoint = controls.limited_step[index], controls.port_by_setpoint
+        setpoint_step[site, lane] += step
+        first, second = first + by_setpoint[lane, 0, site] * step, second + by_setpoint[lane, 1, site] * step
+        third, fourth = third + by_setpoint[lane, 2, site] * step, fourth + by_setpoint[lane, 3, site] * step
+        for entry in range(intact.panel_start[site], intact.panel_start[site + 1]):
+            keep_loop_rolled()
+            panel = intact.significant_panels[entry]
+            derivatives = load_lanes(intact.demand_by_setpoint, site * panel_count + panel)
+            store_lanes(change, panel, load_lanes(change, panel) + step * derivatives)
+    for panel in range(panel_count):
+        total, index = load_lanes(change, panel), 4 * lane * panel_count + panel
+        for port, port_step in enumerate((first, second, third, fourth)):
+            total = total + port_step * load_lanes(controls.demand_by_port, index + port * panel_count)
+        store_lanes(change, panel, total)
 
 
 @compile_subroutine
-def _switch_modes(controls: LaneControls, settings: LaneSettings, lane: int, is_solved: bool) -> bool:
+def _switch_modes(state: LaneState, settings: LaneSettings, lane: int, is_solved: bool) -> bool:
     """Release each site that has crossed its setpoint, and limit each beyond a limit. Return whether any was."""
-    limited, side, return_count = controls.limited[lane], controls.side[lane], controls.return_count[lane]
-    count, is_changed = 0, False
+    vectors, cases, controls = state
+    kept_count = released_count = 0
     for index in range(controls.limited_count[lane]):
-        site = limited[index]
-        may_return = return_count[site] >= 0 and (is_solved or return_count[site] < settings.max_return_count)
-        if may_return and side[site] * controls.setpoint[site] > settings.setpoint_tolerance_pu:
-            side[site], is_changed, controls.limited_step[0] = _RELEASED, True, -controls.setpoint[site]
-            return_count[site] = min(return_count[site] + 1, _RETURN_COUNT_MAX)
-            controls.factored_count[lane] = min(controls.factored_count[lane], count)
-            _move_setpoints(controls, lane, limited[index : index + 1])
-            controls.setpoint[site] = 0.0
+        site = controls.limited[lane, index]
+        setpoint, return_count = (
+            vectors.setpoint[site, lane] + vectors.setpoint_step[site, lane],
+            controls.return_count[lane, site],
+        )
+        may_return = return_count != NEVER_RETURNS and (is_solved or return_count < settings.max_return_count)
+        if may_return and controls.side[lane, site] * setpoint > settings.setpoint_tolerance_pu:
+            controls.released[released_count], controls.limited_step[released_count] = site, -setpoint
+            controls.return_count[lane, site] = min(return_count + 1, _RETURN_COUNT_MAX)
+            controls.factored_count[lane] = min(controls.factored_count[lane], kept_count)
+            released_count += 1
         else:
-            limited[count] = site
-            count += 1
-    lowest, highest, tolerance = controls.limits[lane, 0], controls.limits[lane, 1], settings.reactive_tolerance_pu
-    for site in range(len(side)):
-        demand = controls.demand[site] + controls.demand_change[site]
-        if side[site] == _RELEASED:
-            side[site] = 0
-        elif ((demand > highest[site] + tolerance) | (demand < lowest[site] - tolerance)) & (side[site] == 0):
-            side[site], limited[count], is_changed = 1 if demand > highest[site] else -1, site, True
-            count += 1
-    controls.limited_count[lane] = count
-    return is_changed
+            controls.limited[lane, kept_count] = site
+            kept_count += 1
+    controls.limited_count[lane] = kept_count
+    if released_count:
+        _move_setpoints(controls, vectors.setpoint_step, lane, controls.released[:released_count])
+    panel_count, tolerance = len(controls.demand) // LANE_COUNT, settings.reactive_tolerance_pu
+    for panel in range(panel_count):
+        demand = load_lanes(controls.demand, panel) + load_lanes(controls.demand_change, panel)
+        below = compare_greater(load_lanes(cases.limits, 2 * lane * panel_count + panel), demand + tolerance)
+        above = compare_greater(demand - tolerance, load_lanes(cases.limits, (2 * lane + 1) * panel_count + panel))
+        for offset in range(LANE_COUNT if below | above else 0):
+            keep_loop_rolled()
+            if ((below | above) >> offset) & 1 and controls.side[lane, panel * LANE_COUNT + offset] == 0:
+                limit_site(state, lane, panel * LANE_COUNT + offset, 2 * ((above >> offset) & 1) - 1)
+    for site in controls.released[:released_count]:
+        controls.side[lane, site] = 0
+        vectors.limited_bits[site] &= ~(1 << lane)
+    return released_count > 0 or controls.limited_count[lane] > kept_count
 
 
-@compile_subroutine
-def _move_to_limits(controls: LaneControls, lane: int) -> None:
+@compile_inline
+def _move_to_limits(state: LaneState, lane: int) -> None:
     """Change the setpoints of the limited sites so that their predicted Q is at the limit."""
-    limited, count, step = controls.limited[lane], controls.limited_count[lane], controls.limited_step
-    lower, upper = controls.lower_rows[lane], controls.upper_columns[lane]
-    for new in range(controls.factored_count[lane], count):
+    vectors, cases, controls = state
+    limited, factors = controls.limited[lane, : controls.limited_count[lane]], controls.factors
+    for new in range(controls.factored_count[lane], len(limited)):
         for old in range(new):
-            value = _get_derivative(controls, lane, limited[old], limited[new])
-            upper[new, old] = value - _sum_products(lower[old], upper[new], old)
-            value = _get_derivative(controls, lane, limited[new], limited[old])
-            lower[new, old] = (value - _sum_products(lower[new], upper[old], old)) / upper[old, old]
-        value = _get_derivative(controls, lane, limited[new], limited[new])
-        upper[new, new] = value - _sum_products(lower[new], upper[new], new)
-    controls.factored_count[lane] = count
-    for index in range(count):
-        site = limited[index]
-        error = _get_active_limit(controls, lane, site) - controls.demand[site] - controls.demand_change[site]
-        step[index] = error - _sum_products(lower[index], step, index)
-    for index in range(count - 1, -1, -1):
-        step[index] /= upper[index, index]
-        add_scaled(step[:index], -step[index], upper[index])
-    _move_setpoints(controls, lane, limited[:count])
+            keep_loop_rolled()
+            factors.column[old] = _get_derivative(controls, lane, limited[old], limited[new])
+            factors.row[old] = _get_derivative(controls, lane, limited[new], limited[old])
+        append_border(factors, lane, new, _get_derivative(controls, lane, limited[new], limited[new]))
+    controls.factored_count[lane] = len(limited)
+    for index, site in enumerate(limited):
+        error = _get_active_limit(cases, controls, lane, site) - controls.demand[site]
+        controls.limited_step[index] = error - controls.demand_change[site]
+    solve_dense_system(factors, lane, len(limited), controls.limited_step)
+    _move_setpoints(controls, vectors.setpoint_step, lane, limited)
+    for site in limited:  # The prediction omits small derivatives, but the solution does not.
+        controls.demand_change[site] = _get_active_limit(cases, controls, lane, site) - controls.demand[site]
 
 
-@compile_subroutine
-def plan_setpoints(controls: LaneControls, settings: LaneSettings, lane: int, may_switch: bool) -> bool:
-    """Update ``controls.setpoint``. Return false if the limited sites exceed the capacity."""
-    for round_index in range(_SWITCHING_ROUND_LIMIT + 1):
-        is_changed = may_switch and _switch_modes(controls, settings, lane, False)
-        if controls.limited_count[lane] > len(controls.lower_rows[lane]):
+@compile_in_place
+def plan_setpoints(state: LaneState, settings: LaneSettings, lane: int, may_switch: bool) -> bool:
+    """Update the lane's ``setpoint_step``. Return false if its limited sites exceed the capacity."""
+    controls = state.controls
+    for round_index in range(_SWITCHING_ROUND_LIMIT):
+        is_changed = may_switch and _switch_modes(state, settings, lane, False)
+        if controls.limited_count[lane] > controls.factors.inverse_pivots.shape[1]:
             return False
         if controls.limited_count[lane] == 0 or (round_index > 0 and not is_changed):
             break
-        _move_to_limits(controls, lane)
-        if round_index == _SWITCHING_ROUND_LIMIT - 1:
-            break
+        _move_to_limits(state, lane)
     return True
 
 
 @compile_inline
-def _has_free_site(controls: LaneControls, lane: int) -> bool:
+def _has_free_site(cases: LaneCases, controls: LaneControls, lane: int) -> bool:
     """Return whether an energised site holds its voltage within its limits."""
-    for site in range(len(controls.demand)):
-        is_holding = controls.side[lane, site] == 0 and controls.return_count[lane, site] >= 0
-        if is_holding and controls.limits[lane, 0, site] <= controls.demand[site] <= controls.limits[lane, 1, site]:
+    for site in range(controls.side.shape[1]):
+        is_holding = controls.side[lane, site] == 0 and controls.return_count[lane, site] != NEVER_RETURNS
+        if is_holding and cases.limits[lane, 0, site] <= controls.demand[site] <= cases.limits[lane, 1, site]:
             return True
     return False
 
 
 @compile_in_place
-def update_controls(vectors: LaneVectors, cases: LaneCases, controls: LaneControls, settings: LaneSettings) -> None:
+def update_controls(state: LaneState, settings: LaneSettings) -> None:
     """Set the status of each lane after a step, and the setpoint steps of those that continue."""
-    site_state = vectors.site_state
+    vectors, cases, controls = state
     for lane in range(LANE_COUNT):
         if cases.status[lane] != RUNNING and cases.status[lane] != STARTING:
             continue
         cases.iteration_count[lane] += 1
+        for site in range(len(vectors.demand)):
+            controls.demand[site] = vectors.demand[site, lane]
+        for panel in range(len(controls.demand) // LANE_COUNT):
+            store_lanes(controls.demand_change, panel, 0.0)
         mismatch = error = 1.0 * vectors.mismatch[lane]
-        for site in range(len(site_state)):
-            controls.demand[site], controls.demand_change[site] = site_state[site, 0, lane], 0
-            if controls.side[lane, site] == 0:
-                controls.setpoint[site], error = 0.0, max(error, abs(site_state[site, 1, lane]))
-            else:
-                controls.setpoint[site] = site_state[site, 1, lane]
-                error = max(error, abs(controls.demand[site] - _get_active_limit(controls, lane, site)))
-        status = RUNNING
+        for site in controls.limited[lane, : controls.limited_count[lane]]:
+            error = max(error, abs(controls.demand[site] - _get_active_limit(cases, controls, lane, site)))
         if not mismatch < settings.divergence_mismatch_pu:
-            status = FAILED
-        elif error < settings.mismatch_tolerance_pu and not _switch_modes(controls, settings, lane, True):
+            cases.status[lane] = FAILED
+        elif error < settings.mismatch_tolerance_pu and not _switch_modes(state, settings, lane, True):
             # Without a free site, the tolerances can be all that prevents a collapse. Newton's method decides.
-            status = CONVERGED if _has_free_site(controls, lane) else FAILED
-        elif cases.iteration_count[lane] >= _STEP_LIMIT or not plan_setpoints(
-            controls, settings, lane, mismatch < settings.switching_mismatch_pu
-        ):
-            status = FAILED
-        cases.status[lane] = status
-        for site in range(len(site_state) if status == RUNNING else 0):
-            vectors.setpoint_step[site, lane] = controls.setpoint[site] - site_state[site, 1, lane]
+            cases.status[lane] = CONVERGED if _has_free_site(cases, controls, lane) else FAILED
+        elif cases.iteration_count[lane] >= _STEP_LIMIT:
+            cases.status[lane] = FAILED
+        else:
+            is_planned = plan_setpoints(state, settings, lane, mismatch < settings.switching_mismatch_pu)
+            cases.status[lane] = RUNNING if is_planned else FAILED

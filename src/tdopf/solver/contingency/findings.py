@@ -39,6 +39,7 @@ class _Selection(NamedTuple):
     branch: IntegerArray  # Per terminal.
     watch_range: IntegerArray  # [case, (start, stop)], in ``watched``.
     watched: IntegerArray  # [pair, (row, monitor)]
+    flagged: IntegerArray  # A work array: [monitor, (the lanes beyond a threshold, row, monitor)]
 
 
 class _Rows(NamedTuple):
@@ -68,6 +69,7 @@ class FindingsCollector:
             branch=graph.terminal >> 1,
             watch_range=watch_range,
             watched=watched[:, 1:].copy(),
+            flagged=np.empty((len(graph.terminal) + len(graph.bus), 3), np.int64),
         )
         capacity = LANE_COUNT * (len(graph.terminal) + len(graph.bus)) + len(watched)
         self._rows = _Rows(np.empty((capacity, 4), np.int64), np.empty((capacity, 3)))
@@ -191,19 +193,29 @@ def _collect_rows(
     cases: IntegerArray,
     rows: _Rows,
 ) -> int:
-    lane_bits, count, zero = 0, 0, convert_lanes(0.0, voltage)
+    lane_bits, count = 0, 0
     for index, lane in enumerate(lanes):
         lane_bits |= 1 << lane
         for pair in range(selection.watch_range[cases[index], 0], selection.watch_range[cases[index], 1]):
             row, monitor = selection.watched[pair, 0], selection.watched[pair, 1]
             count = _add_rows(network, selection, voltage, lanes, cases, rows, count, 1 << lane, row, monitor, 1)
+    for index in range(_flag_monitors(network, selection, voltage, lane_bits)):
+        bits, row, monitor = selection.flagged[index, 0], selection.flagged[index, 1], selection.flagged[index, 2]
+        count = _add_rows(network, selection, voltage, lanes, cases, rows, count, bits, row, monitor, 0)
+    return count
+
+
+@compile_inline
+def _flag_monitors(network: IslandNetwork, selection: _Selection, voltage: FloatArray, lane_bits: int) -> int:
+    count, zero, flagged = 0, convert_lanes(0.0, voltage), selection.flagged
     for row in range(len(network.load)):
         real, imaginary = load_lanes(voltage, 2 * row), load_lanes(voltage, 2 * row + 1)
         square = real * real + imaginary * imaginary
         bits = compare_greater(selection.voltage_limits[row, 0], square)
         bits = (bits | compare_greater(square, selection.voltage_limits[row, 1])) & lane_bits
         if bits:
-            count = _add_rows(network, selection, voltage, lanes, cases, rows, count, bits, row, -1, 0)
+            flagged[count, 0], flagged[count, 1], flagged[count, 2] = bits, row, -1
+            count += 1
         for terminal in range(network.terminal_start[row], network.terminal_start[row + 1]):
             keep_loop_rolled()
             far, admittance = 2 * network.far_row[terminal], network.mutual_admittance[terminal]
@@ -215,9 +227,8 @@ def _collect_rows(
             bits = compare_greater(current * square, selection.flow_limits[terminal, 0])
             bits = (bits | compare_greater(current, selection.flow_limits[terminal, 1])) & lane_bits
             if bits:
-                count = _add_rows(
-                    network, selection, voltage, lanes, cases, rows, count, bits, row, np.int64(terminal), 0
-                )
+                flagged[count, 0], flagged[count, 1], flagged[count, 2] = bits, row, terminal
+                count += 1
     return count
 
 

@@ -7,34 +7,45 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray, expand_counts
-from tdopf.solver.contingency.block_lu import build_lane_factors, solve_sparse_columns
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray, expand_counts
+from tdopf.solver.contingency.block_lu import LaneFactors, build_lane_factors, solve_sparse_columns
 from tdopf.solver.contingency.cases import Cases
 from tdopf.solver.contingency.compensation import list_port_changes, solve_port_equations
 from tdopf.solver.contingency.controls import (
+    NEVER_RETURNS,
     LaneSettings,
-    add_scaled,
+    limit_site,
     plan_setpoints,
     update_controls,
-    update_lane_limits,
-    update_limits,
 )
-from tdopf.solver.contingency.island import Island, IslandNetwork, IslandSources
+from tdopf.solver.contingency.dense_lu import SingleArray
+from tdopf.solver.contingency.island import Island, IslandSources
 from tdopf.solver.contingency.lane_state import (
     CONVERGED,
+    FAILED,
     IDLE,
     RUNNING,
     STARTING,
+    IntactSensitivities,
     LaneState,
-    SingleArray,
     allocate_lane_state,
 )
-from tdopf.solver.contingency.lanes import LANE_COUNT
+from tdopf.solver.contingency.lanes import LANE_COUNT, convert_lanes, load_lanes, store_lanes
+from tdopf.solver.contingency.sites import (
+    SiteTable,
+    build_site_table,
+    is_site_lost,
+    reset_sites,
+    sum_site,
+    sum_weights,
+    update_varying_sites,
+)
 from tdopf.solver.contingency.sweep import evaluate_mismatches, take_step
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.options import ContingencyOptions
 
 _QUEUE_LENGTH = 512  # Cases whose sensitivities are held at once: about 16 bytes for each case and controlled site.
+_SIGNIFICANT_DERIVATIVE = 1e-4  # Relative to a site's own dQ/dV. Smaller ones do not predict which sites reach a limit.
 
 
 class FinishedLanes(NamedTuple):
@@ -52,6 +63,7 @@ class _Queue(NamedTuple):
     case: IntegerArray
     lost_range: IntegerArray
     port_row: IntegerArray
+    port_site: IndexArray
     open_terminal: IntegerArray
     lost_shunt: ComplexArray
     lost_load: ComplexArray
@@ -65,7 +77,6 @@ class _Queue(NamedTuple):
     port_index: IntegerArray  # [case, port], into the next two arrays.
     unknown_by_setpoint: SingleArray  # [port, (angle, voltage), controlled site]
     demand_by_injection: SingleArray  # [port, (P, Q), controlled site]
-    weight: FloatArray  # A work array, per source.
 
 
 class LaneSolver:
@@ -79,29 +90,30 @@ class LaneSolver:
         self._demand_columns = island.list_demand_gradients()
         entries = np.ones(len(rows)), 2 * rows + 1, np.arange(len(rows) + 1)
         self._setpoint_columns = sparse.csc_array(entries, self._demand_columns.shape)
-        self._demand_by_setpoint = solve_sparse_columns(self._transposed, self._demand_columns, rows)[:, 1].copy()
+        self._intact = _compute_intact_sensitivities(self._transposed, self._demand_columns, rows)
+        self._sites = build_site_table(island)
         self._work_counts = work_counts
 
     def solve_cases(self, cases: Cases, indices: IntegerArray) -> Iterator[FinishedLanes]:
         """Yield those of the cases ``indices`` that converge. None of them may be inverted."""
         network, sources = self._island.network, self._island.sources
-        vectors, lanes, controls = state = allocate_lane_state(self._island, self._demand_by_setpoint)
+        vectors, lanes, _ = state = allocate_lane_state(self._island, self._intact)
         # Neighbours in the elimination order share most of their paths.
         indices = indices[np.argsort(self._island.graph.row_of_bus[cases.port_bus[indices]].min(axis=1), kind="stable")]
         starts = range(0, len(indices), _QUEUE_LENGTH)
         queues = (self._build_queue(cases, indices[start : start + _QUEUE_LENGTH]) for start in starts)
         queue, position = next(queues), 0
         while True:
-            position = _start_cases(network, sources, queue, position, state, self._settings)
+            position = _start_cases(sources, self._sites, queue, position, state, self._settings)
             if position == len(queue.case) and (following := next(queues, None)):
                 queue, position = following, 0
                 continue
             if not (active_count := np.count_nonzero(lanes.status)):
                 return
             take_step(network, self._factors, vectors, lanes)
-            update_limits(network, sources, vectors, lanes, controls.limits)
+            update_varying_sites(self._sites, vectors, lanes)
             evaluate_mismatches(network, vectors, lanes)
-            update_controls(vectors, lanes, controls, self._settings)
+            update_controls(state, self._settings)
             self._work_counts["sweeps"] += 1
             self._work_counts["lane_steps"] += int(active_count)
             if len(converged := np.flatnonzero(lanes.status == CONVERGED)):
@@ -137,6 +149,7 @@ class LaneSolver:
             case=indices,
             lost_range=cases.lost_range[indices],
             port_row=changes.row,
+            port_site=island.network.site_of_row[changes.row],
             open_terminal=changes.terminal,
             lost_shunt=cases.lost_shunt_mva[indices] / island.base_mva,
             lost_load=cases.lost_load_mva[indices] / island.base_mva,
@@ -150,84 +163,82 @@ class LaneSolver:
             port_index=port_index,
             unknown_by_setpoint=solve_sparse_columns(self._factors, self._setpoint_columns, rows),
             demand_by_injection=solve_sparse_columns(self._transposed, self._demand_columns, rows),
-            weight=np.empty(len(sources.p)),
         )
+
+
+def _compute_intact_sensitivities(
+    transposed: LaneFactors, demand_columns: sparse.csc_array, rows: IntegerArray
+) -> IntactSensitivities:
+    matrix = solve_sparse_columns(transposed, demand_columns, rows)[:, 1].copy()
+    is_significant = np.abs(matrix) > _SIGNIFICANT_DERIVATIVE * np.abs(matrix.diagonal()[:, None])
+    site, panel = np.nonzero(np.packbits(is_significant, axis=1).view(f"u{LANE_COUNT // 8}"))
+    start = np.searchsorted(site, np.arange(len(rows) + 1))
+    return IntactSensitivities(matrix, start.astype(np.uint32), panel.astype(np.uint32))
 
 
 @compile_in_place
 def _start_cases(
-    network: IslandNetwork,
-    sources: IslandSources,
-    queue: _Queue,
-    position: int,
-    state: LaneState,
-    settings: LaneSettings,
+    sources: IslandSources, sites: SiteTable, queue: _Queue, position: int, state: LaneState, settings: LaneSettings
 ) -> int:
     """Give the cases from ``position`` to the lanes that have finished, and return the next position."""
-    vectors, cases, controls = state
+    cases, stop, lane_bits, downward_bits = state.cases, position, 0, 0
     for lane in range(LANE_COUNT):
-        if cases.status[lane] == RUNNING or cases.status[lane] == STARTING:
-            continue
-        cases.status[lane] = IDLE
-        while cases.status[lane] == IDLE and position < len(queue.case):
+        if cases.status[lane] != RUNNING and cases.status[lane] != STARTING:
+            cases.status[lane], lane_bits = IDLE, lane_bits | 1 << lane
+            if stop < len(queue.case):
+                downward_bits, stop = downward_bits | queue.direction[stop] << lane, stop + 1
+    reset_sites(sites, state.vectors, lane_bits, downward_bits)
+    for lane in range(LANE_COUNT):
+        if (lane_bits >> lane) & 1 and position < stop:
             cases.case[lane], cases.iteration_count[lane] = queue.case[position], 0
-            _load_sources(network, sources, queue, position, state, lane)
-            _load_ports(network, queue, position, state, lane)
-            if plan_setpoints(controls, settings, lane, True):
-                cases.status[lane] = STARTING
+            _load_sources(sources, sites, queue, position, state, lane)
+            _load_ports(queue, position, state, lane)
+            cases.status[lane] = STARTING if plan_setpoints(state, settings, lane, True) else FAILED
             position += 1
-        for site in range(len(controls.setpoint)):
-            vectors.setpoint_step[site, lane] = controls.setpoint[site] if cases.status[lane] == STARTING else 0.0
-    return position
+    sum_weights(state.vectors)
+    return stop
 
 
 @compile_inline
 def _load_sources(
-    network: IslandNetwork, sources: IslandSources, queue: _Queue, position: int, state: LaneState, lane: int
+    sources: IslandSources, sites: SiteTable, queue: _Queue, position: int, state: LaneState, lane: int
 ) -> None:
-    """Lost buses stay attached to the surviving end of their bridge. Their sources run without limits or slack."""
-    (vectors, cases, controls), weight = state, queue.weight
-    is_running, limits, sums = cases.is_running[lane], cases.constant_limits[lane], controls.limits[lane]
-    start, stop, total_weight = queue.lost_range[position, 0], queue.lost_range[position, 1], 0.0
-    for source in range(len(weight)):
-        is_running[source], weight[source] = True, sources.weight[queue.direction[position], source]
-    for change in range(queue.change_start[position], queue.change_start[position + 1]):
+    vectors, cases, controls = state
+    cases.lost_range[lane, 0], cases.lost_range[lane, 1] = queue.lost_range[position, 0], queue.lost_range[position, 1]
+    cases.is_running[lane, :], controls.side[lane, :], controls.return_count[lane, :] = True, 0, 0
+    controls.limited_count[lane] = controls.factored_count[lane] = 0
+    _copy_values(sources.weight[queue.direction[position]], cases.weight[lane])
+    _copy_values(sources.base_demand, controls.demand)
+    for side in range(2):
+        _copy_values(sites.intact_limits[side], cases.limits[lane, side])
+    start, stop = queue.change_start[position], queue.change_start[position + 1]
+    for change in range(start, stop):
         source = queue.change_source[change]
-        is_lost = start <= network.rank[sources.site_row[sources.site[source]]] < stop
-        is_running[source], weight[source] = queue.change_is_running[change] or is_lost, queue.change_weight[change]
-    for site in range(len(sources.site_row)):
-        limits[0, site] = limits[1, site] = sums[0, site] = sums[1, site] = 0.0
-    for source in range(len(weight)):
-        if is_running[source]:
-            site = sources.site[source]
-            limits[0, site] += sources.q_limits[source, 0]
-            limits[1, site] += sources.q_limits[source, 1]
-            sums[0, site] += sources.p[source]
-            sums[1, site] += weight[source]
-            total_weight += weight[source]
-    for site in range(len(sources.site_row)):
-        vectors.injection[site, 0, lane], vectors.injection[site, 1, lane] = sums[0, site], sums[1, site] / total_weight
-        if site >= len(controls.demand):
-            vectors.injection[site, 2, lane] = (limits[0, site] + limits[1, site]) / 2
-        elif start <= network.rank[sources.site_row[site]] < stop:
-            limits[0, site], limits[1, site] = -np.inf, np.inf
-        sums[0, site], sums[1, site] = limits[0, site], limits[1, site]
-    update_lane_limits(network, sources, vectors, cases, controls.limits, lane, True)
-    count = 0
-    for site in range(len(controls.demand)):
-        controls.demand[site], controls.setpoint[site] = sources.base_demand[site], 0.0
-        controls.side[lane, site] = 0
-        controls.return_count[lane, site] = -1 if start <= network.rank[sources.site_row[site]] < stop else 0
-        if not controls.limits[lane, 1, site] > controls.limits[lane, 0, site]:
-            controls.side[lane, site], controls.return_count[lane, site], controls.limited[lane, count] = 1, -1, site
-            count += 1
-    controls.limited_count[lane], controls.factored_count[lane] = count, 0
+        cases.is_running[lane, source], cases.weight[lane, source] = (
+            queue.change_is_running[change],
+            queue.change_weight[change],
+        )
+    for index in range(start, stop + len(sites.varying_sites)):
+        site = sources.site[queue.change_source[index]] if index < stop else sites.varying_sites[index - stop]
+        sum_site(sites, vectors, cases, lane, site, sites.base_voltage[site])
+        if site < len(sources.base_demand) and controls.return_count[lane, site] != NEVER_RETURNS:
+            if is_site_lost(sites, cases, lane, site):
+                controls.return_count[lane, site] = NEVER_RETURNS
+            elif not cases.limits[lane, 1, site] > cases.limits[lane, 0, site]:
+                controls.return_count[lane, site] = NEVER_RETURNS
+                limit_site(state, lane, site, 1)
+
+
+@compile_subroutine
+def _copy_values(source: np.ndarray, target: np.ndarray) -> None:
+    for index in range(len(source)):
+        target[index] = source[index]
 
 
 @compile_inline
-def _load_ports(network: IslandNetwork, queue: _Queue, position: int, state: LaneState, lane: int) -> None:
+def _load_ports(queue: _Queue, position: int, state: LaneState, lane: int) -> None:
     """Also predict the change of Q in the first step."""
-    _, cases, controls = state
+    (_, cases, controls), panel_count = state, len(state.controls.demand) // LANE_COUNT
     for port in range(2):
         index = 2 * lane + port
         cases.port_row[index], cases.open_terminal[index] = (
@@ -238,19 +249,19 @@ def _load_ports(network: IslandNetwork, queue: _Queue, position: int, state: Lan
             queue.lost_shunt[position, port],
             queue.lost_load[position, port],
         )
+        for axis in range(2):
+            response = queue.unknown_by_setpoint[queue.port_index[position, port], axis]
+            _copy_values(response, controls.port_by_setpoint[lane, 2 * port + axis])
     for column in range(5):
         target = controls.demand_change if column == 4 else controls.demand_by_port[lane, column]
-        for site in range(len(target)):
-            target[site] = 0
         for equation in range(4):
-            cases.gain[lane, equation, column] = gain = queue.gain[position, equation, column]
-            derivatives = queue.demand_by_injection[queue.port_index[position, equation >> 1], equation & 1]
-            add_scaled(target, np.float32(gain), derivatives)
+            cases.gain[lane, equation, column] = queue.gain[position, equation, column]
+        for panel in range(panel_count):
+            total = convert_lanes(0.0, target)
+            for equation in range(4):
+                index = (2 * queue.port_index[position, equation >> 1] + (equation & 1)) * panel_count + panel
+                total = total + queue.gain[position, equation, column] * load_lanes(queue.demand_by_injection, index)
+            store_lanes(target, panel, total)
         for port in range(2):
-            port_site = network.site_of_row[queue.port_row[position, port]]
-            if 0 <= port_site < len(controls.demand):
-                target[port_site] -= queue.own_demand[position, port, column]
-    for unknown in range(4):
-        response = queue.unknown_by_setpoint[queue.port_index[position, unknown >> 1], unknown & 1]
-        for site in range(len(response)):
-            controls.port_by_setpoint[lane, unknown, site] = response[site]
+            if 0 <= queue.port_site[position, port] < controls.side.shape[1]:
+                target[queue.port_site[position, port]] -= queue.own_demand[position, port, column]

@@ -1,9 +1,10 @@
-"""An AC power flow with a distributed slack and reactive limits, for many small changes of one operating point.
+"""An AC power flow with a distributed slack and reactive limits, for the cases that the lanes do not solve.
 
 It takes chord steps with the Jacobian at the operating point's voltages, of whose factors only the rows that an outage
 or a reactive limit changes are computed again. Where those steps converge slowly, it takes Newton steps.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -19,6 +20,9 @@ from tdopf.solver.transmission.formulation import Formulation
 
 _STRICT_TOLERANCE_PU = 2e-6  # Just above the mismatch of a solved power flow.
 _SLOPE_STEP_MIN_PU = 1e-9  # Of the central difference of a voltage-dependent limit.
+# Beyond the point of collapse, the steps oscillate or the modes cycle. See journal/fast-screening.md.
+_STALLED_STEP_LIMIT = 6  # Steps that do not halve the least mismatch since the last change of modes.
+_MODE_VISIT_LIMIT = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +65,7 @@ class PowerFlowSolver:
         right_side[case.anchor_bus, 0], sensitivity[:, 0] = ANCHOR_STIFFNESS, case.is_energised
         slack, previous_error, has_newton_steps = 0.0, np.inf, False
         linearization: tuple[FloatArray, ComplexArray] | None = None
+        least_error, stalled_count = np.inf, 0
         for _ in range(options.iteration_limit):
             evaluate_balance(self._runner, case.model, x, mutual, balance)
             controls.update_limits(x[1::2])
@@ -74,6 +79,11 @@ class PowerFlowSolver:
                 if has_newton_steps and self._has_collapsed(case, controls, x):
                     return None
                 return PowerFlowSolution(x[1::2] * np.exp(1j * x[0::2]), slack)
+            is_stalled = not has_switched and error > least_error / 2
+            stalled_count += is_stalled
+            if stalled_count > _STALLED_STEP_LIMIT or controls.is_cycling:
+                return None
+            least_error = np.inf if has_switched else least_error if is_stalled else error
             is_slow = error > options.chord_contraction * previous_error
             has_newton_steps |= is_slow
             if linearization is None or is_slow or has_switched:
@@ -130,6 +140,11 @@ class _VoltageControls:
         self._setpoint, self._q_min, self._q_max = setpoint[buses], case.q_min[buses], case.q_max[buses]
         self._side = np.zeros(len(buses), int)  # 1 at the upper limit, -1 at the lower one.
         self._return_count = np.zeros(len(buses), int)
+        self._visit_counts = Counter([self._side.tobytes()])
+
+    @property
+    def is_cycling(self) -> bool:
+        return max(self._visit_counts.values()) > _MODE_VISIT_LIMIT
 
     def update_limits(self, voltage: FloatArray) -> None:
         if compute_limits := self._case.compute_limits:
@@ -163,7 +178,7 @@ class _VoltageControls:
         """Fix each bus that is beyond a limit, and free each whose voltage has crossed its setpoint.
 
         A bus that has returned ``max_return_count`` times waits for a solved power flow. In a collapse it then
-        alternates until ``iteration_limit``, because neither of its modes is consistent.
+        alternates, because neither of its modes is consistent.
         """
         options, buses = self._options, self._buses
         limited = np.clip(demand[buses], self._q_min, self._q_max)
@@ -182,4 +197,6 @@ class _VoltageControls:
         self._generation[buses[is_exceeding]] = limited[is_exceeding]
         self._return_count += is_returning
         self.holds_voltage[buses] = self._side == 0
-        return bool(is_exceeding.any() or is_returning.any())
+        has_switched = bool(is_exceeding.any() or is_returning.any())
+        self._visit_counts[self._side.tobytes()] += has_switched
+        return has_switched

@@ -61,7 +61,7 @@ def take_step(network: IslandNetwork, factors: LaneFactors, vectors: LaneVectors
         first = replace_lanes(load_lanes(step, 2 * row), restarted_bits, 0.0)
         second = replace_lanes(load_lanes(step, 2 * row + 1), restarted_bits, 0.0)
         site = network.site_of_row[row]
-        if site >= 0:
+        if 0 <= site < len(vectors.setpoint_step):
             second = second + load_lanes(vectors.setpoint_step, site)
         first, second = subtract_row_terms(
             first, second, factors.lower_by_column, pattern.column_start, pattern.column_row, np.uint32(row), step
@@ -122,7 +122,8 @@ def evaluate_mismatches(network: IslandNetwork, vectors: LaneVectors, cases: Lan
     """Write the next right-hand side, the largest mismatch and the state of the controlled sites."""
     voltage, step = vectors.voltage, vectors.step
     _compute_port_power(network, vectors, cases)
-    slack, zero, norm = load_lanes(vectors.slack, 0), convert_lanes(0.0, voltage), convert_lanes(0.0, step)
+    slack = load_lanes(vectors.slack, 0) / load_lanes(vectors.total_weight, 0)
+    zero, norm = convert_lanes(0.0, voltage), convert_lanes(0.0, step)
     for row in range(len(network.load)):
         real, imaginary = load_lanes(voltage, 2 * row), load_lanes(voltage, 2 * row + 1)
         current_real, current_imaginary = add_product(zero, zero, network.bus_admittance[row], real, imaginary)
@@ -142,10 +143,13 @@ def evaluate_mismatches(network: IslandNetwork, vectors: LaneVectors, cases: Lan
         site = network.site_of_row[row]
         if site >= 0:
             p = p - load_lanes(vectors.injection, 3 * site) - slack * load_lanes(vectors.injection, 3 * site + 1)
-            if site < len(vectors.site_state):
-                store_lanes(vectors.site_state, 2 * site, q)
-                store_lanes(vectors.site_state, 2 * site + 1, compute_square_root(square) - 1.0)
-                q = zero
+            if site < len(vectors.demand):
+                setpoint = convert_lanes(compute_square_root(square) - 1.0, step)
+                setpoint_step = replace_lanes(0.0 - setpoint, vectors.limited_bits[site], 0.0)
+                store_lanes(vectors.demand, site, q)
+                store_lanes(vectors.setpoint, site, setpoint)
+                store_lanes(vectors.setpoint_step, site, setpoint_step)
+                q, norm = zero, update_max_norm(norm, setpoint_step)
             else:
                 q = q - load_lanes(vectors.injection, 3 * site + 2)
         p_error, q_error = convert_lanes(p, step), convert_lanes(q, step)
