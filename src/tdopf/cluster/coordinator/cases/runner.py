@@ -17,6 +17,7 @@ from tdopf.cluster.catalog.errors import (
     MetadataBehindError,
 )
 from tdopf.cluster.catalog.manifests import ResultManifest, StoredFile
+from tdopf.cluster.catalog.priority import get_work_class
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -33,6 +34,7 @@ from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.audit import AuditLogError
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, collect_results
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
+from tdopf.cluster.coordinator.screening.pool import ClusterScreeningPool
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.inputs.loader import LoadedModel
@@ -162,6 +164,8 @@ class CaseRunner:
         progress.start_phase("route")
         create_attempt = partial(self._create_attempt, model, prepared.forecast)
         pool = ClusterFeederPool(await create_attempt(), create_attempt)
+        screening_pool = ClusterScreeningPool(self._services.membership, get_work_class())
+        prepared = prepared.attach_screening_pool(screening_pool)
         demotion_seconds = self._services.get_settings().demotion_seconds
         try:
             progress.start_phase("solve")
@@ -193,13 +197,14 @@ class CaseRunner:
                 self._services.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
             pool.close()
+            screening_pool.close()
             if not self._worker_errors.confirmed_error:
                 self._services.membership.demote_faulty_workers(self._worker_errors.faulty_workers, demotion_seconds)
             self._services.audit_log.append_rounds([audit for attempt in pool.attempts for audit in attempt.audits])
 
         progress.start_phase("publish")
         files[NODES_FILE] = lay_out_nodes(assembled, stored_batches, footer)
-        statistics = self._collect_statistics(pool, feeder_seconds)
+        statistics = self._collect_statistics(pool, feeder_seconds, screening_pool.hedge_count)
         manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *statistics)
         await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref, contingencies)
 
@@ -287,7 +292,7 @@ class CaseRunner:
         return await self._services.blobs.put(encode_value(WarmState(master.warm_start, costs)))
 
     def _collect_statistics(
-        self, pool: ClusterFeederPool, feeder_seconds: float
+        self, pool: ClusterFeederPool, feeder_seconds: float, screening_hedge_count: int
     ) -> tuple[dict[str, float], dict[str, int]]:
         """Return the seconds per phase, with the solve split into feeders and master, and the counters."""
         audits = [audit for attempt in pool.attempts for audit in attempt.audits]
@@ -304,7 +309,7 @@ class CaseRunner:
             "attempt": final.tag.attempt,
             "restarts": pool.restart_count,
             "cold_feeders": final.cold_feeder_count,
-            "hedged_requests": sum(audit.hedged_request_count for audit in audits),
+            "hedged_requests": sum(audit.hedged_request_count for audit in audits) + screening_hedge_count,
             "discarded_replies": sum(audit.discarded_counts.total() for audit in audits),
         }
 
