@@ -24,6 +24,7 @@ class Network(NamedTuple):
     """Admittances are in MVA per squared pu, so currents are in MVA per pu."""
 
     base_mva: float
+    island_count: int
     ends: IntegerArray  # [branch, (from, to)]
     admittance: ComplexArray  # [branch, end, end]; 0 out of service.
     limit_mva: FloatArray  # [branch, (apparent power, current at the from end, current at the to end)]
@@ -35,8 +36,10 @@ class Network(NamedTuple):
     load_mva: ComplexArray
     shunt_mva: ComplexArray  # Consumed at 1 pu.
     setpoint_pu: FloatArray
-    voltage_limit_pu: FloatArray  # [bus, (minimum, maximum)]
-    source_buses: IntegerArray  # Those with a source in service.
+    voltage_min_pu: FloatArray
+    voltage_max_pu: FloatArray
+    source_buses: IntegerArray  # The distinct buses of the sources.
+    source_group: IntegerArray  # Per source, the index of its bus among those.
 
 
 class Thresholds(NamedTuple):
@@ -65,22 +68,24 @@ def evaluate_state(
 
     ``is_watched`` marks the branches, then the buses, that are listed whatever their excess.
     """
-    errors, branch_count, setpoint_pu = np.zeros(len(ERROR_NAMES)), len(network.ends), network.setpoint_pu
-    demand, square = np.zeros(len(voltage), np.complex128), np.empty(len(voltage))
+    errors, demand, square = np.zeros(len(ERROR_NAMES)), np.zeros(len(voltage), np.complex128), np.empty(len(voltage))
+    wrong_count, lost_count = 0, 0
     for bus in range(len(voltage)):
         square[bus] = voltage[bus].real ** 2 + voltage[bus].imag ** 2
-        if not (0 < square[bus] < np.inf if is_energised[bus] else square[bus] == 0):
-            errors[_ENERGISED] = 1.0
-            return 0, errors
+        wrong_count += ((square[bus] > 0) != is_energised[bus]) | (not square[bus] < np.inf)
+        lost_count += network.in_service[bus] != is_energised[bus]
+    if wrong_count:
+        errors[_ENERGISED] = 1.0
+        return 0, errors
     row_count = _add_branch_currents(network, thresholds.overload, outage, voltage, square, is_watched, demand, rows)
     for bus in range(len(voltage)):
-        own_mva = network.load_mva[bus] + square[bus] * network.shunt_mva[bus]
-        demand[bus] = voltage[bus] * demand[bus].conjugate() + own_mva if is_energised[bus] else 0
-    surplus_mw = np.zeros(network.island.max() + 1)  # Per island: the lost load less the lost generation.
-    for bus in range(len(voltage)):
-        if network.in_service[bus] and not is_energised[bus]:
+        own_mva = network.load_mva[bus] * is_energised[bus] + square[bus] * network.shunt_mva[bus]
+        demand[bus] = voltage[bus] * demand[bus].conjugate() + own_mva
+    surplus_mw = np.zeros(network.island_count)  # Per island: the lost load less the lost generation.
+    for bus in range(len(voltage) if lost_count else 0):
+        if network.in_service[bus] != is_energised[bus]:
             surplus_mw[network.island[bus]] += network.load_mva[bus].real
-    for end in range(2 if 0 <= outage < branch_count else 0):
+    for end in range(2 if 0 <= outage < len(network.ends) else 0):
         bus = network.ends[outage, end]
         if is_energised[bus]:
             demand[bus] -= network.branch_load_mva[outage, end] + square[bus] * network.branch_shunt_mva[outage, end]
@@ -94,19 +99,10 @@ def evaluate_state(
     headroom_mw = _compute_headroom(network.island, sources, units, is_running, thresholds.min_headroom_mw)
     slack_mw = _subtract_slack(network, sources, is_running, headroom_mw, surplus_mw, demand)
     lowest_pu = _subtract_reactive_generation(network, sources, is_running, square, demand)
-    island_error_mw, p_error_mw, q_error_mvar = np.zeros(len(surplus_mw)), 0.0, 0.0
-    for bus in range(len(voltage)):
-        island_error_mw[network.island[bus]] += demand[bus].real
-        p_error_mw, q_error_mvar = max(p_error_mw, abs(demand[bus].real)), max(q_error_mvar, abs(demand[bus].imag))
-    errors[_P_BALANCE], errors[_Q_BALANCE] = p_error_mw / network.base_mva, q_error_mvar / network.base_mva
-    errors[_ISLAND_BALANCE] = np.abs(island_error_mw).sum() / network.base_mva  # The sum also keeps a NaN.
-
-    for bus in range(len(voltage)):
-        lowest, highest, is_listed = lowest_pu[bus], network.voltage_limit_pu[bus, 1], is_watched[branch_count + bus]
-        if is_energised[bus] and (is_listed or square[bus] < max(lowest - thresholds.voltage_pu, 0.0) ** 2):
-            row_count = _add_row(rows, row_count, VOLTAGE_MIN, bus, np.sqrt(square[bus]), lowest, setpoint_pu[bus])
-        if is_energised[bus] and (is_listed or square[bus] > (highest + thresholds.voltage_pu) ** 2):
-            row_count = _add_row(rows, row_count, VOLTAGE_MAX, bus, np.sqrt(square[bus]), highest, setpoint_pu[bus])
+    _measure_imbalances(network, demand, errors)
+    row_count = _list_voltages(
+        network, thresholds.voltage_pu, square, lowest_pu, is_watched[len(network.ends) :], rows, row_count
+    )
     totals_mw = np.zeros((len(slack_mw), 2))  # Per island: the scheduled generation, and its headroom for the slack.
     for source, bus in enumerate(sources.bus):
         if is_running[source]:
@@ -121,6 +117,42 @@ def evaluate_state(
             )
             row_count = _add_row(rows, row_count, kind, island, scheduled + slack, bound, scheduled)
     return row_count, errors
+
+
+@_compile_kernel
+def _measure_imbalances(network: Network, demand: ComplexArray, errors: FloatArray) -> None:
+    island_mw, p_error_mw, q_error_mvar, total_mw = np.zeros(network.island_count), 0.0, 0.0, 0.0
+    for bus in range(len(demand)):
+        p_error_mw, q_error_mvar = max(p_error_mw, abs(demand[bus].real)), max(q_error_mvar, abs(demand[bus].imag))
+        total_mw += demand[bus].real
+        if bus + 1 == len(demand) or network.island[bus + 1] != network.island[bus]:
+            island_mw[network.island[bus]] += total_mw
+            total_mw = 0.0
+    errors[_P_BALANCE], errors[_Q_BALANCE] = p_error_mw / network.base_mva, q_error_mvar / network.base_mva
+    errors[_ISLAND_BALANCE] = np.abs(island_mw).sum() / network.base_mva  # The sum also keeps a NaN.
+
+
+@_compile_kernel
+def _list_voltages(
+    network: Network,
+    threshold_pu: float,
+    square: FloatArray,
+    lowest_pu: FloatArray,
+    is_watched: BoolArray,
+    rows: FloatArray,
+    row_count: int,
+) -> int:
+    for bus in range(len(square)):
+        lowest, highest = lowest_pu[bus], network.voltage_max_pu[bus]
+        is_low = is_watched[bus] | (square[bus] < max(lowest - threshold_pu, 0.0) ** 2)
+        is_high = is_watched[bus] | (square[bus] > (highest + threshold_pu) ** 2)
+        if (is_low | is_high) and square[bus] > 0:
+            value, base = np.sqrt(square[bus]), network.setpoint_pu[bus]
+            if is_low:
+                row_count = _add_row(rows, row_count, VOLTAGE_MIN, bus, value, lowest, base)
+            if is_high:
+                row_count = _add_row(rows, row_count, VOLTAGE_MAX, bus, value, highest, base)
+    return row_count
 
 
 @_compile_kernel
@@ -198,18 +230,18 @@ def _subtract_slack(
 ) -> FloatArray:
     """Return each island's slack that best explains ``demand`` by its sources' shares, and subtract those shares."""
     # The columns are the upward headroom, the downward headroom, and equal shares for an island without headroom.
-    weight, island_count = np.zeros((len(demand), 3)), len(surplus_mw)
-    for source, bus in enumerate(sources.bus):
+    weight, island_count = np.zeros((len(network.source_buses), 3)), len(surplus_mw)
+    for source, group in enumerate(network.source_group):
         if is_running[source]:
-            weight[bus, 0] += headroom_mw[source, 0]
-            weight[bus, 1] += headroom_mw[source, 1]
-            weight[bus, 2] += not sources.is_fixed[source]
+            weight[group, 0] += headroom_mw[source, 0]
+            weight[group, 1] += headroom_mw[source, 1]
+            weight[group, 2] += not sources.is_fixed[source]
     sums = np.zeros((island_count, 3, 3))  # Of each column's weights, their squares and their products with demand.
-    for bus in network.source_buses:
+    for group, bus in enumerate(network.source_buses):
         for column in range(3):
-            sums[network.island[bus], column, 0] += weight[bus, column]
-            sums[network.island[bus], column, 1] += weight[bus, column] ** 2
-            sums[network.island[bus], column, 2] += weight[bus, column] * demand[bus].real
+            sums[network.island[bus], column, 0] += weight[group, column]
+            sums[network.island[bus], column, 1] += weight[group, column] ** 2
+            sums[network.island[bus], column, 2] += weight[group, column] * demand[bus].real
     columns, scale, slack_mw = np.full(island_count, 0), np.zeros(island_count), np.zeros(island_count)
     for island, surplus in enumerate(surplus_mw):
         column = int(surplus > 0)
@@ -220,8 +252,8 @@ def _subtract_slack(
         if sums[island, column, 0] > 0:
             columns[island], scale[island] = column, sums[island, column, 2] / sums[island, column, 1]
             slack_mw[island] = scale[island] * sums[island, column, 0]
-    for bus in network.source_buses:
-        demand[bus] -= scale[network.island[bus]] * weight[bus, columns[network.island[bus]]]
+    for group, bus in enumerate(network.source_buses):
+        demand[bus] -= scale[network.island[bus]] * weight[group, columns[network.island[bus]]]
     return slack_mw
 
 
@@ -233,11 +265,11 @@ def _subtract_reactive_generation(
 
     A bus holds its setpoint within its range of Q, is below it at its maximum, or is above it at its minimum.
     """
-    range_mvar, lowest_pu = np.zeros((len(demand), 2)), network.voltage_limit_pu[:, 0].copy()
+    range_mvar, lowest_pu = np.zeros((len(network.source_buses), 2)), network.voltage_min_pu.copy()
     for source, bus in enumerate(sources.bus):
         if not is_running[source]:
             continue
-        own_min, own_max = sources.q_mvar[source, 0], sources.q_mvar[source, 1]
+        group, own_min, own_max = network.source_group[source], sources.q_mvar[source, 0], sources.q_mvar[source, 1]
         lower, upper, p_mw, current = own_min, own_max, sources.p_mw[source], sources.mva_per_pu[source]
         if sources.q_exponent[source] > 0:
             factor = square[bus] ** (sources.q_exponent[source] / 2)
@@ -246,11 +278,11 @@ def _subtract_reactive_generation(
             upper = np.sqrt(max(current**2 * square[bus] - p_mw**2, 0.0))
             lower = -upper
             lowest_pu[bus] = max(lowest_pu[bus], np.hypot(p_mw, min(max(0.0, own_min), own_max)) / current)
-        range_mvar[bus, 0] += min(max(lower, own_min), own_max)
-        range_mvar[bus, 1] += min(max(upper, own_min), own_max)
-    for bus in network.source_buses:
+        range_mvar[group, 0] += min(max(lower, own_min), own_max)
+        range_mvar[group, 1] += min(max(upper, own_min), own_max)
+    for group, bus in enumerate(network.source_buses):
         rise = np.sqrt(square[bus]) - network.setpoint_pu[bus]
-        lower = range_mvar[bus, int(rise < -_SETPOINT_TOLERANCE_PU)]
-        upper = range_mvar[bus, int(rise <= _SETPOINT_TOLERANCE_PU)]
+        lower = range_mvar[group, int(rise < -_SETPOINT_TOLERANCE_PU)]
+        upper = range_mvar[group, int(rise <= _SETPOINT_TOLERANCE_PU)]
         demand[bus] = complex(demand[bus].real, demand[bus].imag - min(max(demand[bus].imag, lower), upper))
     return lowest_pu

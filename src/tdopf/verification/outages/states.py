@@ -75,7 +75,7 @@ class OutageVerifier:
         self.point, self.point_digest = point, compute_point_digest(point)
         self._sources, self._units = list_sources(point), list_units(point.network.generators)
         self._forest = search_network(point.network)
-        self._network = _build_network(point, self._forest.island, self._sources.bus[self._sources.in_service])
+        self._network = _build_network(point, self._forest.island, self._sources.bus)
         self._branch_count, self._bus_count = len(self._network.ends), len(self._network.island)
         in_service, is_watched = (
             self._network.in_service,
@@ -137,12 +137,13 @@ class OutageVerifier:
     def _sum_losses(self, outages: IntegerArray, is_energised: BoolArray, is_running: BoolArray) -> FloatArray:
         """An import at a boundary point is generation, an export is no load, and a generator that consumes is load."""
         network, sources, buses = self._network, self._sources, self.point.network.buses
-        state, bus = np.nonzero(network.in_service > is_energised)
+        state, bus = np.divmod(np.flatnonzero(network.in_service > is_energised), self._bus_count)
         is_internal = np.zeros(len(bus), bool) if buses.is_internal is None else buses.is_internal[bus]
         losses, load_mw = np.zeros((len(outages), 3)), buses.load_mw[bus]
         columns = np.ones(len(bus)), load_mw * ~is_internal, np.maximum(-load_mw, 0) * is_internal
         np.add.at(losses, state, np.column_stack(columns))
-        state, source = np.nonzero((sources.in_service & (sources.partner == np.arange(len(sources.bus)))) > is_running)
+        is_generating = sources.in_service & (sources.partner == np.arange(len(sources.bus)))
+        state, source = np.divmod(np.flatnonzero(is_generating > is_running), len(sources.bus))
         np.add.at(losses, (state, np.where(sources.p_mw[source] < 0, 1, 2)), np.abs(sources.p_mw[source]))
         (state,) = np.nonzero(outages < self._branch_count)
         is_end_energised = is_energised[state[:, None], network.ends[outages[state]]]
@@ -168,7 +169,7 @@ class StateCheck:
         return merge_state_findings(self._parts)
 
 
-def _build_network(point: OperatingPoint, island: IntegerArray, source_buses: IntegerArray) -> Network:
+def _build_network(point: OperatingPoint, island: IntegerArray, source_bus: IntegerArray) -> Network:
     """A branch is an ideal transformer at its from end, then a pi section."""
     buses, branches, base_mva = point.network.buses, point.network.branches, point.network.base_mva
     active, count = branches.in_service, len(branches.in_service)
@@ -183,8 +184,10 @@ def _build_network(point: OperatingPoint, island: IntegerArray, source_buses: In
     def fill_ends(values: ComplexArray | None) -> ComplexArray:
         return np.zeros((count, 2), complex) if values is None else np.array(values, complex, order="C")
 
+    source_buses, source_group = np.unique(source_bus, return_inverse=True)
     return Network(
         base_mva=float(base_mva),
+        island_count=int(island.max()) + 1,
         ends=np.column_stack([branches.from_index, branches.to_index]).astype(np.int32, order="C"),
         admittance=np.asarray(base_mva * admittance, complex).reshape(count, 2, 2),
         limit_mva=np.ascontiguousarray(np.column_stack([branches.rating_mva, currents])),
@@ -196,6 +199,8 @@ def _build_network(point: OperatingPoint, island: IntegerArray, source_buses: In
         load_mva=buses.load_mw + 1j * buses.load_mvar,
         shunt_mva=buses.shunt_mw - 1j * buses.shunt_mvar,
         setpoint_pu=point.solution.voltage_pu.copy(),
-        voltage_limit_pu=np.column_stack([buses.voltage_min_pu, buses.voltage_max_pu]),
-        source_buses=np.unique(source_buses),
+        voltage_min_pu=buses.voltage_min_pu.copy(),
+        voltage_max_pu=buses.voltage_max_pu.copy(),
+        source_buses=source_buses,
+        source_group=source_group,
     )
