@@ -189,7 +189,9 @@ class SimulatedCluster:
         self.relay_names = [f"relay-{index}" for index in range(domain_count) if has_relays]
         for index, name in enumerate(self.relay_names):
             nodes.append(NodeConfig(name, Role.RELAY, "host", f"domain-{index}", name, 1))
-        self.config = ClusterConfig(cluster_id="simulation", revision=1, hosts=(), nodes=tuple(nodes))
+        self.config = ClusterConfig(
+            cluster_id="simulation", revision=1, hosts=(), nodes=tuple(nodes), settings={"coordinator": settings}
+        )
         self.model = self.create_model([f"f{index}" for index in range(feeder_count)])
         self.workers = {}
         for name in self.names + self.relay_names:

@@ -44,7 +44,7 @@ def disconnect_storage(cluster, name):
 @pytest.mark.parametrize("has_relays", [False, True])
 @simulate
 async def test_worker_without_storage_is_avoided_although_it_has_the_only_new_warm_starts(has_relays):
-    cluster, leader, _ = await start_warm_cluster(has_relays=has_relays)
+    cluster, leader, _ = await start_warm_cluster(has_relays=has_relays, defer_warm_start_copies=True)
     leader.replicator.pause_assignments()
     await leader.solve_case()
     blobs = disconnect_storage(cluster, "worker-0")
@@ -171,7 +171,6 @@ async def test_standby_on_its_primarys_machine_counts_only_in_a_cluster_of_one_m
     assert (await leader.wait_until_settled()).feeders_without_standby == expected_count
 
 
-@pytest.mark.xfail(strict=True, reason="a warm start has one copy until it is replicated, which a forecast pauses")
 @simulate
 async def test_standby_continues_in_a_forecast_that_directly_follows_a_publication():
     cluster, leader, _ = await start_warm_cluster()

@@ -164,7 +164,7 @@ async def test_losing_both_copies_starts_only_those_feeders_cold():
 @pytest.mark.parametrize("has_relays", [False, True])
 @simulate
 async def test_paused_worker_with_the_only_new_warm_starts_is_replaced_from_the_older_ones(has_relays):
-    cluster, leader, first = await start_warm_cluster(has_relays=has_relays)
+    cluster, leader, first = await start_warm_cluster(has_relays=has_relays, defer_warm_start_copies=True)
     leader.replicator.pause_assignments()
     second = await leader.solve_case()
     is_paused = np.array([replicas.primary == "worker-0" for replicas in leader.placement.values()])

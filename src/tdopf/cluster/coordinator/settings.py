@@ -22,6 +22,10 @@ class CoordinatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     standby_mode: StandbyMode = StandbyMode.REPLAY
     # Send each round through the relays, which a cluster has by default only above 64 workers. See journal/fan-out.md.
     use_relays: bool = True
+    # Copy no warm start during a priority forecast, which saves about 15% of one that directly follows another. Off
+    # because a worker's loss then restarts that solve, and can cost 3 s; turn it on if such forecasts saturate the
+    # network. See journal/single-copy-warm-start.md.
+    defer_warm_start_copies: bool = False
     demotion_seconds: Annotated[float, Meta(ge=0)] = 900.0
     garbage_collection_interval_seconds: Annotated[float, Meta(gt=0)] = 6 * 3600.0
     garbage_grace_seconds: Annotated[float, Meta(gt=0)] = DEFAULT_GRACE_SECONDS

@@ -54,6 +54,7 @@ class Assignment(Struct, frozen=True):
     sequence_number: int  # Increases within an epoch. A connection that was given up on may still deliver an older one.
     replicas: Inventory
     warm_sources: dict[str, Address]  # By feeder key: a worker that has the warm start that this one lacks.
+    is_urgent: bool = False  # The warm starts are copied even while background work is paused.
 
 
 class WarmStartRequest(Struct, frozen=True):

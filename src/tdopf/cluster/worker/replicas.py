@@ -121,7 +121,8 @@ class ReplicaStore:
         async def fetch_from_source(source: Address) -> None:
             keys = keys_by_source[source]
             for start in range(0, len(keys), _WARM_START_BATCH_SIZE):
-                await self._gate.wait_until_open()
+                if not assignment.is_urgent:
+                    await self._gate.wait_until_open()
                 request = WarmStartRequest(assignment.version, keys[start : start + _WARM_START_BATCH_SIZE])
                 try:
                     fetched = await self._rpc.call(

@@ -93,6 +93,22 @@ class ReplicaDirectory:
                     plans[worker].replicas[key] = Replica(held.model, False, held.warm_id)
         return plans
 
+    def plan_warm_copies(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> dict[str, WorkerPlan]:
+        """Return the plans that give each newest warm start a second copy, and load or drop nothing else."""
+        plans: dict[str, WorkerPlan] = {}
+        for key, model in models.items():
+            holders = self._get_holders(key, reachable)
+            warm_id = max((held.warm_id for held in holders.values()), default=COLD_START)
+            sources = [worker for worker, held in holders.items() if held.warm_id == warm_id]
+            targets = [worker for worker, held in holders.items() if held.warm_id < warm_id and held.model == model]
+            if len(sources) == 1 and targets:
+                worker = max(targets, key=self.placement.get(key, _UNPLACED).__contains__)
+                if worker not in plans:
+                    plans[worker] = WorkerPlan(dict(self.inventories[worker]), {})
+                plans[worker].replicas[key] = Replica(model, holders[worker].is_primary, warm_id)
+                plans[worker].warm_sources[key] = sources[0]
+        return plans
+
     def choose_routes(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> Sequence[Route]:
         """Return each feeder's route, with the newest warm start. ``reachable`` must not be empty.
 

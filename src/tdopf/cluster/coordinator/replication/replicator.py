@@ -15,6 +15,7 @@ from tdopf.cluster.catalog.records import GridHealth
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory, WorkerPlan
+from tdopf.cluster.coordinator.settings import CoordinatorSettings
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, GET_INVENTORY, Assignment, GridVersion, Inventory
 from tdopf.cluster.protocol.work import WORK_TIMEOUT_SECONDS
@@ -135,10 +136,20 @@ class Replicator:
         self._is_paused = False
 
     async def wait_until_routable(self) -> None:
-        """Return when the directory is current enough to route a case: it then knows who has the warm starts."""
+        """Return when the directory is current enough to route a case: it then knows who has the warm starts.
+
+        A pause may have left them with one copy. The second is then made during the solve, which needs little of the
+        network, so that standbys can continue it. See journal/single-copy-warm-start.md.
+        """
         while not (self._has_inventories() and self.directory.placement.keys() == self._model.blobs.keys()):
             self._reconcile()
             await asyncio.sleep(_POLL_SECONDS / 10)
+        settings = self._membership.config.get_settings("coordinator", CoordinatorSettings)
+        if self._is_paused and not (settings.defer_warm_start_copies or self._is_loading_grid()):
+            reachable = self._membership.reachable_workers - self._membership.silent_workers
+            current = set(filter(self._is_inventory_current, reachable))
+            for worker, plan in self.directory.plan_warm_copies(self._model.blobs, current).items():
+                self._assign_feeders(worker, plan, is_urgent=True)
 
     async def wait_for_bulk_load(self) -> None:
         """Return when a case can fetch the models that are still missing without overloading the storage nodes."""
@@ -272,7 +283,7 @@ class Replicator:
                 future = self._membership.call_node(worker, GET_INVENTORY, self._version, _INVENTORY_TIMEOUT_SECONDS)
                 self._track_call(worker, _Call(future, None))
 
-    def _assign_feeders(self, worker: str, plan: WorkerPlan) -> None:
+    def _assign_feeders(self, worker: str, plan: WorkerPlan, *, is_urgent: bool = False) -> None:
         call = self._calls.get(worker)
         if plan == call.plan if call else plan.replicas == self.directory.inventories[worker]:
             return
@@ -284,7 +295,7 @@ class Replicator:
             self._has_queued_assignments = True
             return
         sources = {key: self._membership.get_address(source) for key, source in plan.warm_sources.items()}
-        assignment = Assignment(self._version, next(self._sequence_numbers), plan.replicas, sources)
+        assignment = Assignment(self._version, next(self._sequence_numbers), plan.replicas, sources, is_urgent)
         future = self._membership.call_node(worker, ASSIGN_FEEDERS, assignment, WORK_TIMEOUT_SECONDS)
         self._track_call(worker, _Call(future, plan))
         # The worker drops the omitted feeders at once, but replies only when it has loaded the others.
