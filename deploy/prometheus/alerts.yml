@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} in {{ $labels.failure_domain }} is not serving.
 
+      - alert: TdopfHostSlow
+        expr: max by (job, host, resource) (tdopf_host_slow) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} has a slow {{ $labels.resource }}, so the other hosts do its work.
+
       - alert: TdopfFeedersWithoutStandby
         expr: max by (job, grid) (tdopf_feeders_without_standby) > 0
         for: 5m

@@ -203,6 +203,20 @@ tests:
             exp_annotations:
               summary: Node etcd-0 in x is not serving.
 
+  - name: a host is slow for one minute
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_host_slow{job="tdopf", instance="a", host="x", resource="disk"}', values: 0 1x2}
+      - {series: 'tdopf_host_slow{job="tdopf", instance="a", host="x", resource="link"}', values: 0x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TdopfHostSlow}
+      - eval_time: 2m
+        alertname: TdopfHostSlow
+        exp_alerts:
+          - exp_labels: {job: tdopf, host: x, resource: disk, severity: warning}
+            exp_annotations:
+              summary: Host x has a slow disk, so the other hosts do its work.
+
   - name: feeders lack a standby for five minutes
     interval: 1m
     input_series:

@@ -356,3 +356,4 @@ class ClusterHealth(Struct, frozen=True):
     nodes: tuple[NodeHealth, ...]
     grids: dict[str, GridHealth | None]
     warnings: tuple[str, ...] = ()  # What an operator should change, although the cluster is healthy.
+    slow_resources: dict[str, tuple[str, ...]] = {}  # By host: "disk", "link", both or none.

@@ -19,6 +19,7 @@ from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.slow_host_votes import read_slow_hosts
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM
 from tdopf.model.case_status import CaseStatus
@@ -61,12 +62,14 @@ class HealthProbe:
 
     async def _read_health(self) -> ClusterHealth:
         configs = self._context.config.nodes
-        statuses, (grids, grid_problems, warnings), supervisor_problems, gateway_problems = await asyncio.gather(
+        statuses, grid_health, supervisor_problems, gateway_problems, slow_hosts = await asyncio.gather(
             self._context.get_node_statuses(configs),
             self._read_grids(),
             self._probe_supervisors(),
             self._probe_gateways(),
+            read_slow_hosts(self._context),
         )
+        grids, grid_problems, warnings = grid_health
         nodes = tuple(
             NodeHealth(
                 node.name,
@@ -82,6 +85,7 @@ class HealthProbe:
             *_find_node_problems(nodes),
             *supervisor_problems,
             *gateway_problems,
+            *(host.describe_fault() for host in slow_hosts),
             *_find_unwritable_groups(self._context.config, nodes),
             *CLUSTER_CLOCK.find_problems(),
             *grid_problems,
@@ -89,7 +93,11 @@ class HealthProbe:
         )
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
         warnings += [*build_warnings, *_find_shared_hosts(self._context.config)]
-        return ClusterHealth(problems, nodes, grids, tuple(warnings))
+        slow_resources = {
+            host.name: tuple(sorted({each.resource for each in slow_hosts if each.name == host.name}))
+            for host in self._context.config.hosts
+        }
+        return ClusterHealth(problems, nodes, grids, tuple(warnings), slow_resources=slow_resources)
 
     async def _probe_supervisors(self) -> list[str]:
         """Return a problem for each that does not answer. Submissions need a majority of them."""

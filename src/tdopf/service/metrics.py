@@ -9,6 +9,7 @@ from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_stale_reason
 from tdopf.cluster.collection.report import CollectionStatus
+from tdopf.cluster.runtime.slow_hosts import RESOURCES
 from tdopf.model.security_status import SecurityStatus
 from tdopf.service.views import describe_case
 
@@ -69,6 +70,11 @@ def encode_cluster_metrics(health: ClusterHealth, grids: GridList | None, now: f
     node_up = Gauge("tdopf_node_up", "1 if the node answers.", ("node", "role", "failure_domain"), registry=registry)
     for node in health.nodes:
         node_up.labels(node.name, node.role, node.failure_domain).set(node.is_up)
+    description = "1 if the host's disk or link is far slower than the others'."
+    host_slow = Gauge("tdopf_host_slow", description, ("host", "resource"), registry=registry)
+    for host, slow_resources in health.slow_resources.items():
+        for resource in RESOURCES:
+            host_slow.labels(host, resource).set(resource in slow_resources)
     for key, description in STORAGE_GAUGES.items():
         gauge = Gauge(f"tdopf_storage_{key}", description, ("node",), registry=registry)
         for node in health.nodes:

@@ -96,7 +96,9 @@ class _GridLeader:
         case = transitions.select_next_case(grid)
         if case is None:
             if coordinator := self._services.membership.find_better_coordinator():
-                raise WorkersUnavailableError(f"{coordinator} can use more workers than this coordinator")
+                raise WorkersUnavailableError(
+                    f"{coordinator} can use more workers than this coordinator, or has a faster host"
+                )
             self._services.background.start(self._inputs.prepare_next_case(grid))
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakSet
 
@@ -11,6 +11,7 @@ from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.coordinator.replication.capacities import compute_slowdowns, update_capacities
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.slow_hosts import Cause, SlowHost
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request, RpcError, UnavailableError
 from tdopf.cluster.transport.tasks import cancel_tasks, wait_for_event
@@ -31,6 +32,7 @@ _MAX_SLOW_FRACTION = 0.25
 _MAX_FAULTY_FRACTION = 0.5
 _FAILED_ASSIGNMENTS_BEFORE_DEMOTION = 3
 _ASSIGNMENT_DEMOTION_SECONDS = 60.0  # Short, because the cause may have been an outage of the storage nodes.
+_SLOW_LINK_REASON = "its host has a slow link"
 
 
 class _Member:
@@ -77,6 +79,9 @@ class Membership:
         self.silent_domains: set[str] = set()
         self.silent_workers: frozenset[str] = frozenset()
         self.silence_listeners: dict[Callable[[], None], None] = {}  # An ordered set. Each is called after a change.
+        self._slow_hosts: set[str] = set()
+        self._hosts_with_slow_link: set[str] = set()  # Empty if this host is one of them.
+        self._is_own_host_slow = self.is_own_link_slow = False
         self.has_storage_majority = True  # Whether a majority of any storage group answered its last heartbeat.
         self._storage_majority_changed = asyncio.Event()
 
@@ -157,6 +162,33 @@ class Membership:
         for listener in list(self.silence_listeners):
             listener()
 
+    def has_slow_link(self, name: str) -> bool:
+        return name in self._members and self._members[name].node.host in self._hosts_with_slow_link
+
+    def set_slow_hosts(self, slow_hosts: Sequence[SlowHost], own_host: str) -> None:
+        """Treat the workers behind a slow link like those of a lost host, unless no others answer."""
+        names = {host.name for host in slow_hosts}
+        link_names = {host.name for host in slow_hosts if host.cause is Cause.LINK}
+        is_own_link_slow = own_host in link_names
+        link_names = set() if is_own_link_slow else link_names
+        if (names, link_names, is_own_link_slow) == (
+            self._slow_hosts,
+            self._hosts_with_slow_link,
+            self.is_own_link_slow,
+        ):
+            return
+        logger.warning("the slow hosts have changed", extra={"faults": [host.describe_fault() for host in slow_hosts]})
+        changed_names = link_names ^ self._hosts_with_slow_link
+        self._slow_hosts, self._hosts_with_slow_link = names, link_names
+        self._is_own_host_slow, self.is_own_link_slow = own_host in names, is_own_link_slow
+        for member in self._members.values():
+            if member.node.host in changed_names:
+                member.is_suspected.set()
+                if self._is_avoided(member):
+                    self._mark_unreachable(member, _SLOW_LINK_REASON)
+        for listener in list(self.silence_listeners):
+            listener()
+
     def mark_stalled(self, worker: str) -> None:
         """Treat ``worker`` as unreachable until it answers a heartbeat."""
         self._mark_unreachable(self._members[worker], "it stalled a round that no standby could complete")
@@ -173,18 +205,24 @@ class Membership:
             await self._storage_majority_changed.wait()
 
     def find_better_coordinator(self) -> str | None:
-        """Return a live coordinator that can use more workers than this one.
+        """Return a live coordinator that should lead instead of this one.
 
         More workers run its build, as happens during an upgrade, or it reaches over twice as many. Its report may be
-        seconds old, so a smaller difference may be a loss that it has yet to notice.
+        seconds old, so a smaller difference may be a loss that it has yet to notice. If neither holds for either of the
+        two, a coordinator on a slow host yields to one that is not.
         """
         members = [member for member in self._members.values() if member.build]
         worker_counts = Counter(member.build for member in members if member.node.role is Role.WORKER)
         for member in members:
-            if member.node.role is Role.COORDINATOR and (
-                worker_counts[member.build] > worker_counts[BUILD_ID]
-                or (member.usable_worker_count > 2 * len(self.reachable_workers) and self.has_probed_workers())
+            if member.node.role is not Role.COORDINATOR or member.node.host in self._hosts_with_slow_link:
+                continue
+            if worker_counts[member.build] > worker_counts[BUILD_ID] or (
+                member.usable_worker_count > 2 * len(self.reachable_workers) and self.has_probed_workers()
             ):
+                return member.node.name
+            is_equal = worker_counts[member.build] == worker_counts[BUILD_ID]
+            is_equal &= 2 * member.usable_worker_count >= len(self.reachable_workers)
+            if is_equal and self._is_own_host_slow and member.node.host not in self._slow_hosts:
                 return member.node.name
         return None
 
@@ -244,6 +282,13 @@ class Membership:
     def _is_reachable(self, node: NodeConfig) -> bool:
         return node.name in self.reachable_workers or self.reachable_relays.get(node.failure_domain) == node.name
 
+    def _is_avoided(self, member: _Member) -> bool:
+        return (
+            member.node.role in (Role.WORKER, Role.RELAY)
+            and self.has_slow_link(member.node.name)
+            and not all(map(self.has_slow_link, self.reachable_workers))
+        )
+
     async def _probe_member(self, member: _Member) -> None:
         while True:
             member.is_suspected.clear()
@@ -251,7 +296,9 @@ class Membership:
                 call = self._context.rpc.call(member.node.address, GET_STATUS, None, timeout=_HEARTBEAT_TIMEOUT_SECONDS)
                 status = await call
                 member.build, member.usable_worker_count = status.build, status.details.get("usable_worker_count", 0)
-                if member.build == BUILD_ID:
+                if self._is_avoided(member):
+                    self._mark_unreachable(member, _SLOW_LINK_REASON)
+                elif member.build == BUILD_ID:
                     self._mark_reachable(member, status.details.get("incarnation"))
                     self.workers_without_storage.discard(member.node.name)
                     if status.details.get("lacks_storage"):

@@ -11,6 +11,7 @@ from tdopf.cluster.collection.schedule import COLLECTION_POLL_SECONDS, collect_g
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases, suspend_cycle_collection
 from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.coordinator.slow_host_monitor import follow_slow_hosts
 from tdopf.cluster.coordinator.unloading import GridUnloader
 from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ValidationReply, ValidationRequest
 from tdopf.cluster.runtime.context import NodeContext
@@ -102,6 +103,7 @@ async def run_coordinator(context: NodeContext) -> None:
             services.parsers.monitor_launcher(),
             services.background_control.pause_for_forecasts(),
             follow_priority_cases(services),
+            follow_slow_hosts(context, services),
             suspend_cycle_collection(services.priority),
             preloader.preload_inputs(),
             campaign.watch_leaders(),

@@ -57,6 +57,15 @@ class MemberClient:
         url = f"https://{leader_address}/v3/maintenance/transfer-leadership"
         await self._send_request(url, {"targetID": str(successor_id)})
 
+    async def read_metrics(self, address: Address) -> str:
+        """Return the member's metrics, in the text format of Prometheus."""
+        url, timeout = f"https://{address}/metrics", aiohttp.ClientTimeout(_TIMEOUT_SECONDS)
+        try:
+            async with self._session.get(url, headers={"Accept-Encoding": "identity"}, timeout=timeout) as response:
+                return await response.text()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdUnavailableError(f"{url}: {type(error).__name__}") from error
+
     async def read_store_hash(self, address: Address, revision: int) -> StoreHash:
         url = f"https://{address}/v3/maintenance/hashkv"
         timeout_seconds = self._hash_timeouts.get(address, _SCAN_TIMEOUT_SECONDS)

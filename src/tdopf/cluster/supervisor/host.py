@@ -41,6 +41,7 @@ from tdopf.cluster.supervisor.config_voter import ConfigVoter
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.hardware import watch_vm_generation
+from tdopf.cluster.supervisor.host_monitor import HostMonitor
 from tdopf.cluster.supervisor.machine_registry import MachineRegistry
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
 from tdopf.cluster.transport.method import Method, RefusedError
@@ -72,6 +73,7 @@ class Supervisor:
         self._states: dict[str, ProcessState] = {}
         self._etcd_members = EtcdMembers(context, self._host_name)
         self._registry = MachineRegistry(context, self._host_name)
+        self._monitor = HostMonitor(context, self._host_name)
         self._voter = ConfigVoter(context)
         self._config_conflict = (0, "")  # A revision with two contents, and its description.
         self._has_new_config = asyncio.Event()
@@ -108,6 +110,7 @@ class Supervisor:
                     _run_periodically(self._etcd_members.archive_moved_members, _RECONCILE_INTERVAL_SECONDS)
                 )
                 tasks.create_task(self._keep_registered())
+                tasks.create_task(_run_periodically(self._monitor.monitor_hosts, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._reset_after_retirement, _MIN_REGISTRATION_DELAY_SECONDS))
                 tasks.create_task(watch_vm_generation(lambda: self._registry.retire_machine("it was rolled back")))
                 tasks.create_task(_run_periodically(self._remove_obsolete_token_record, _RECONCILE_INTERVAL_SECONDS))
@@ -118,6 +121,7 @@ class Supervisor:
             await cancel_tasks(self._tasks.values())
             await self._etcd_members.leave_restart_tokens()
             await asyncio.gather(*(client.close() for client in self._fork_clients.values()))
+            await self._monitor.close()
             logger.info("supervisor stopped")
 
     def _get_handlers(self) -> Handlers:
@@ -144,6 +148,7 @@ class Supervisor:
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
             **self._registry.get_handlers(),
+            **self._monitor.get_handlers(),
         }
 
     def _list_states(self) -> list[ProcessState]:
