@@ -7,9 +7,12 @@ import pytest
 
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.model.contingency import OperatingPoint, get_outage, list_outage_indices
+from tdopf.model.errors import InputError
+from tdopf.model.islands import resolve_islands
 from tdopf.model.screening import OutageStates, ScreeningQuery
 from tdopf.results.screening import PointScreener, merge_screenings
 from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.interface import SolveError
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.verification.outages.equations import ERROR_NAMES, ERROR_TOLERANCES_PU, FLOW
 from tdopf.verification.outages.states import OutageVerifier, compute_point_digest
@@ -47,7 +50,41 @@ def list_errors(point, outage, voltage_pu):
 
 @pytest.mark.parametrize("variant", NETWORK_VARIANTS)
 def test_verifier_and_screening_agree_on_every_outage(variant):
-    point = solve_point(NETWORK_VARIANTS[variant](create_network()))
+    assert_agreement(solve_point(NETWORK_VARIANTS[variant](create_network())))
+
+
+@pytest.mark.parametrize("variant", ["dc_lines", "dc_island", "two_islands", "units_with_polygons"])
+def test_verifier_and_screening_agree_on_random_topologies(variant):
+    """Elements are out of service, buses have no load, and generators depend on branches."""
+    rng, network, solved_count = np.random.default_rng(0), NETWORK_VARIANTS[variant](create_network()), 0
+    buses, branches, generators = network.buses, network.branches, network.generators
+    bus_count, branch_count, generator_count = (len(each.in_service) for each in (buses, branches, generators))
+    for _ in range(12):
+        scale, own_branch = (
+            0.4 * (rng.random(bus_count) < 0.8),
+            rng.integers(-2 * branch_count, branch_count, generator_count),
+        )
+        changed = replace(
+            network,
+            buses=replace(buses, load_mw=scale * buses.load_mw, load_mvar=scale * buses.load_mvar),
+            branches=replace(branches, in_service=branches.in_service & (rng.random(branch_count) < 0.8)),
+            generators=replace(
+                generators,
+                in_service=generators.in_service & (rng.random(generator_count) < 0.8),
+                p_min_mw=generators.p_min_mw.clip(max=0),
+                branch_index=own_branch.clip(min=-1).astype(np.int32),
+            ),
+        )
+        try:
+            point = solve_point(resolve_islands(changed, "random"))
+        except (InputError, SolveError):
+            continue
+        assert_agreement(point)
+        solved_count += 1
+    assert solved_count >= 2
+
+
+def assert_agreement(point):
     findings, states = PointScreener(point).screen_outages(ScreeningQuery(list_outage_indices(point.network)), True)
     solved = findings.outages.select_rows(findings.outages.is_converged)
     assert states.outage.tolist() == solved.outage.tolist() and states.is_power_flow.all()

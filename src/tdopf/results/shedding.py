@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IntegerArray, encode_names
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray, encode_names
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import label_islands
 from tdopf.model.result import Columns, build_bus_shedding, select_rows
@@ -75,10 +75,17 @@ def _find_causes(
     if (is_network := (causes == SheddingCause.VOLTAGE) & ~is_local).any():
         value = np.fmax(bus_value, lost_load_price)
         share = _compute_congestion_shares(network, solution, limits, spare_mw, bus, q_per_p, value)
-        causes[is_network & (share >= 0.5)] = SheddingCause.CONGESTION
+        causes[is_network & ((share >= 0.5) | _find_outage_congestion(solution, bus, value))] = SheddingCause.CONGESTION
     causes[is_local] = SheddingCause.FEEDER_LIMITS
     causes[~network.buses.in_service[bus]] = SheddingCause.ISLANDED
     return causes.tolist()
+
+
+def _find_outage_congestion(solution: TransmissionSolution, bus: IntegerArray, value: FloatArray) -> BoolArray:
+    """Return whether the ratings after outages can explain half of each ``value``, and a lack of Mvar cannot."""
+    assert solution.prices is not None
+    total_price = solution.security_rows.terminal_price.sum() if solution.security_rows else 0.0
+    return (total_price >= value / 2) & (np.abs(np.nan_to_num(solution.prices.price_per_mvarh[bus])) < value / 2)
 
 
 def _divide_headroom(
