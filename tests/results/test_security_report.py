@@ -1,7 +1,7 @@
 """The security tables and status of a result, and their release check, at given setpoints and multipliers."""
 
 import json
-from dataclasses import replace
+from dataclasses import asdict, replace
 
 import numpy as np
 import pandas
@@ -11,10 +11,13 @@ import pytest
 from tdopf.formats.result.decoding import decode_transmission_tables
 from tdopf.formats.result.encoding import compute_result_digest, encode_table
 from tdopf.formats.result.files import decode_table
+from tdopf.local.solve import solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.screening import OutageStates, ScreeningQuery
 from tdopf.model.security import SecurityRows
+from tdopf.results.comparison import compare_results
+from tdopf.results.derived_files import derive_file
 from tdopf.results.pipeline import VerificationError, assemble_result, finalize_transmission
 from tdopf.results.screening import SerialScreeningPool
 from tdopf.results.security import CaseScreening
@@ -274,3 +277,16 @@ def test_digest_covers_the_tables(grid, files):
     assert list_violated_limits(grid, changed | {"summary.json": files["summary.json"]}) == {"digest"}
     without_table = {name: data for name, data in files.items() if name != "security_limits.parquet"}
     assert list_violated_limits(grid, without_table) == {"digest", "missing_row"}
+
+
+def test_comparison_follows_a_binding_row_to_its_new_numbers(grid):
+    network, results = grid.header.transmission, []
+    for order in (slice(None), slice(None, None, -1)):
+        columns = {name: value[order].copy() for name, value in asdict(network.branches).items() if value is not None}
+        own = create_secure_grid(replace(network, branches=replace(network.branches, **columns)), **OVERLOADED)
+        files = solve_grid(own, None, model_digest=str(order))
+        results.append(
+            files | {"branches.parquet": derive_file("branches.parquet", own.header, own.header.transmission, files)}
+        )
+    (prices,) = [column for column in compare_results(*results, 10)["columns"] if column["table"] == "security_limits"]
+    assert prices["row_count"] == len(read_table(results[0], "limits")) > 0

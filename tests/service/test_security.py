@@ -12,7 +12,7 @@ from tdopf.model.contingency import OperatingPoint, list_outages
 from tdopf.model.result import build_transmission_solution
 from testbed.cluster import wait_until
 from testbed.oracle.outages import solve_outage
-from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result
+from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from tests.support.secure_grids import OVERLOADED, UNRESOLVED, write_secure_grid
 
 
@@ -98,3 +98,14 @@ def test_studies_and_batches_are_secured(cluster, client, http, grid):
     assert [row.security for row in client.get_batch_summary(grid, batch.batch_id)] == expected
     lines = http.get(f"/v1/grids/{grid}/batches/{batch.batch_id}/summary.csv").text.splitlines()
     assert [row[-1] for row in csv.reader(lines)] == ["security", *expected]
+
+
+def test_forecast_can_take_every_selected_outage_out_of_service(client, tmp_path):
+    directory = write_grid(tmp_path / "grid", "one-outage", security={"outages": ["branch.3"]})
+    result = publish_forecast(client, client.add_grid(directory).grid.name, 0, b"element,in_service\nbranch.3,false\n")
+    assert (result.summary.security, result.get_contingencies().summary.outage_count) == ("secure", 0)
+    result.download_files(tmp_path / "result")
+    (tmp_path / "forecast.csv").write_bytes(b"element,in_service\nbranch.3,false\n")
+    assert run_tdopf("verify", directory, tmp_path / "result", "--forecast", tmp_path / "forecast.csv", "--json")[
+        "passed"
+    ]
