@@ -22,7 +22,7 @@ from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.model.errors import InputError
 from tdopf.results.pipeline import load_result_kernels
-from tdopf.solver.contingency.screening import load_screening_kernels
+from tdopf.results.screening import load_checked_screening_kernels
 from tdopf.solver.warmup import load_kernels
 
 logger = logging.getLogger(__name__)
@@ -81,7 +81,7 @@ def preload() -> None:
     load_kernels()
     load_forecast_kernels()
     load_result_kernels()
-    load_screening_kernels()  # For the factors of the rows that a screening adds.
+    load_checked_screening_kernels()  # For the factors of new rows, and the release check of the screened point.
 
 
 async def run_coordinator(context: NodeContext) -> None:
