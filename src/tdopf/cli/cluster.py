@@ -172,6 +172,47 @@ def resume_cluster(accept_data_loss: bool, keeps_tokens: bool, data_directory: P
     )
 
 
+@command.command("take-over")
+@click.option(
+    "--address", "hostname", help="This machine's host name or IP address.  [default: the host's current one]"
+)
+@click.option("--accept-data-loss", is_flag=True, help="Required: give up whatever only the other hosts have.")
+@click.option("--keep-tokens", "keeps_tokens", is_flag=True, help="Keep the tokens, if this host missed no rotation.")
+@data_directory_option
+@json_option
+def take_over_cluster(accept_data_loss: bool, data_directory: Path, as_json: bool, **options: Any) -> None:
+    """Serve from this host alone, after the other replica hosts are lost for good.
+
+    Run it on the host's own directory, as the user that runs its nodes. The host becomes a new one-machine cluster with
+    the data that it has, a new certificate authority and new tokens. The former hosts can never join it.
+    """
+    from datetime import UTC, datetime
+
+    from tdopf.cli.terminal import show_progress
+    from tdopf.cluster.supervisor import takeover
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status
+
+    if not accept_data_loss:
+        raise click.UsageError("this host may lack acknowledged writes: pass --accept-data-loss to give those up")
+    with report_cluster_errors(), show_progress("Starting this host as a cluster"):
+        report = takeover.take_over_cluster(data_directory, **options)
+    status = read_cluster_status(data_directory)
+    if as_json:
+        print_json({"takeover": report, "status": status})
+        return
+    click.echo(
+        f"This host's last write was at {datetime.fromtimestamp(report.last_write_time, UTC):%Y-%m-%dT%H:%M:%SZ}. "
+        "Whatever the other hosts acknowledged without it is lost: results, forecasts, models and settings. "
+        "`tdopf cluster backup` names any earlier result whose files it lacks."
+    )
+    for name, case_id in report.latest_case_ids.items():
+        click.echo(f"The latest result of grid {name} is {f'for {case_id}' if case_id else 'absent'}.")
+    for loss in report.losses:
+        click.echo(f"Lost: {loss}")
+    click.echo("Keep the former hosts off, and give the clients the settings below.\n")
+    _print_status(status, as_json)
+
+
 def _run_operation(
     data_directory: Path, operation: Callable[["ClusterContext"], Awaitable[None]], as_json: bool
 ) -> None:

@@ -64,7 +64,7 @@ def test_no_voter_is_removed_while_it_serves_or_another_move_is_unfinished(tmp_p
         assert len(list_voter_ids(cluster)) == 5 and get_value(cluster) == b"saved"
 
 
-def test_directory_from_before_a_move_is_resumed_with_the_members_that_it_knows(tmp_path):
+def test_directory_from_before_a_move_is_resumed_at_any_addresses(tmp_path):
     with start_with_spare_hosts(tmp_path, "abcde") as cluster:
 
         def restore_directory():
@@ -92,7 +92,9 @@ def test_directory_from_before_a_move_is_resumed_with_the_members_that_it_knows(
         assert get_value(cluster) == b"saved"
 
         move_member(cluster, "etcd-2", "e")
-        assert "needs 1 more of its members at" in run_tdopf(*restore_directory(), expected_status=1)
+        put_value(cluster, b"overwritten")
+        run_tdopf(*restore_directory())
+        assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [b"saved"] * 3
 
 
 def test_former_host_sets_the_directory_of_a_moved_member_aside(tmp_path):

@@ -186,6 +186,31 @@ def remove_host(config: ClusterConfig, host_name: str) -> ClusterConfig:
     return replace(config, hosts=tuple(other for other in config.hosts if other != host))
 
 
+def reduce_to_host(config: ClusterConfig, host_name: str, hostname: str | None, worker_count: int) -> ClusterConfig:
+    """Return a cluster of one host, at ``hostname`` if given. It gets a node of each role and group that it lacks."""
+    host, nodes = config.get_host(host_name), config.get_host_nodes(host_name)
+    if hostname:
+        host = parse_host(f"{host_name}={Address(hostname, host.port)}", host.listen_host)
+        nodes = [replace(node, hostname=host.hostname) for node in nodes]
+    reduced = replace(config, hosts=(host,), nodes=tuple(nodes))
+    for group in config.storage_groups.keys() if config.get_nodes(Role.STORAGE) else ():
+        if not reduced.storage_groups.get(group):
+            reduced = add_storage_node(reduced, host_name, group)
+    for role, count in {Role.COORDINATOR: 1, Role.GATEWAY: 1, Role.WORKER: worker_count}.items():
+        if config.get_nodes(role) and not reduced.get_nodes(role):
+            reduced = add_nodes(reduced, role, host_name, [host_name] * count)
+    return reduced
+
+
+def add_storage_node(config: ClusterConfig, host_name: str, group: int) -> ClusterConfig:
+    config = add_nodes(config, Role.STORAGE, host_name, [get_failure_domain(config, host_name)])
+    return replace_nodes(config, [replace(config.nodes[-1], storage_group=group)])
+
+
+def get_failure_domain(config: ClusterConfig, host_name: str) -> str:
+    return next((node.failure_domain for node in config.get_host_nodes(host_name)), host_name)
+
+
 def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterConfig:
     node, host = config.get_node(node_name), config.get_host(host_name)
     if node.host == host_name:
@@ -203,8 +228,7 @@ def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterC
     # A gateway keeps its port, or takes the next unused one if the host already has a gateway.
     base_port = node.port - 1 if node.role is Role.GATEWAY else host.port
     ports = iterate_unused_ports(config, replace(host, port=base_port), lambda address: address != host.address)
-    domain = next((other.failure_domain for other in config.get_host_nodes(host_name)), host_name)
-    moved = _create_node(node.name, node.role, host, domain, ports)
+    moved = _create_node(node.name, node.role, host, get_failure_domain(config, host_name), ports)
     return replace_nodes(config, [replace(moved, storage_group=node.storage_group, https=node.https)])
 
 

@@ -54,12 +54,12 @@ class StoreComparer:
         self._client = client
         self._is_damaged = is_damaged
 
-    async def find_sources(self, peers: list[NodeConfig]) -> set[str]:
+    async def find_sources(self, peers: list[NodeConfig], voter_count: int) -> set[str]:
         """Return the names of the ``peers`` whose database a stopped member may copy. Raise if there is none."""
         samples = await self._sample_stores(peers)
-        if sources := find_sources(samples, len(peers) + 1):
+        if sources := find_sources(samples, voter_count):
             return sources
-        if len(samples) < compute_majority(len(peers) + 1):
+        if len(samples) < compute_majority(voter_count):
             raise EtcdError(f"only {len(samples)} members' databases could be compared before copying one")
         raise EtcdError(
             f"the databases of {', '.join(samples)} differ, and no checksum or majority shows which is intact"

@@ -14,8 +14,9 @@ import time
 from math import inf
 
 from tdopf.cluster.config.machines import UNTAGGED
+from tdopf.cluster.etcd.isolated import remove_other_members
 from tdopf.cluster.etcd.member import EtcdMember
-from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls, parse_voter_url
+from tdopf.cluster.etcd.membership import fetch_peer_urls, get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, Survey, recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
@@ -33,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.25
 _RECOVERY_LEASE_SECONDS = 3.0
+_VOTER_TIMEOUT_SECONDS = 60.0
 
 
 class EtcdGate:
@@ -49,6 +51,7 @@ class EtcdGate:
         self._recovery_id: str | None = None
         self._lease_renewal_time = -inf  # When that recovery last called. It is not superseded during its lease.
         self._is_permitted = False  # A recovery has chosen this member, which is starting or running.
+        self._voter_deadline = -inf  # Until then, the others may be joining this member, which has started alone.
         self._is_waiting = False
         self._has_failed = False  # The last start ended by itself, and not by a signal.
         # If not, the member has been stopped for any time, in which a recovery may have discarded the end of its log.
@@ -74,7 +77,7 @@ class EtcdGate:
         is_running = self._is_permitted or is_resuming or self._state.pid is not None
         is_serving = is_running and await member.is_serving(member.config.address)
         is_starting = member.is_starting or (is_running and self._state.pid is None)
-        activity = MemberActivity(is_running, is_serving, is_starting)
+        activity = MemberActivity(is_running, is_serving, is_starting, time.monotonic() < self._voter_deadline)
         peer_urls = get_peer_urls(self._context.config)
         machine = member.machine.get_view({peer.name: peer.host for peer in member.get_peers()})
         return MemberProbe(activity, member.describe_disk(), self._is_waiting, peer_urls, member.is_joining, machine)
@@ -87,10 +90,6 @@ class EtcdGate:
         if not digests:
             raise RefusedError(f"the log of {request.member_name} has no committed entry {first_index}")
         return digests
-
-    async def list_voter_urls(self) -> list[str]:
-        members = await fetch_replayed_members(self._member.peers, [self._member.config], self._member.timeout_factor)
-        return [parse_voter_url(member).url for member in members if not member.get("isLearner")]
 
     def hold_token(self, request: HoldRequest) -> str:
         if self._state.pid is None or not self._member.evidence.exists:
@@ -143,7 +142,7 @@ class EtcdGate:
                 self._has_failed = True
                 self._state.record_failure(f"cannot start etcd: {str(error) or repr(error)}")
             finally:
-                permitted_mode, self._is_permitted = None, False
+                permitted_mode, self._is_permitted, self._voter_deadline = None, False, -inf
             await backoff.wait()
 
     async def _run_unprompted(self) -> int:
@@ -220,7 +219,11 @@ class EtcdGate:
             binary = await member.find_binary_for_join()
         else:
             peer_urls, binary = get_peer_urls(config), await member.find_binary()
-        if mode is not StartMode.RESUME:
+        if mode is StartMode.ALONE:
+            self._voter_deadline = inf
+            await remove_other_members(self._context.directory, binary, member.client, member.config)
+            self._voter_deadline = time.monotonic() + _VOTER_TIMEOUT_SECONDS
+        elif mode is not StartMode.RESUME:
             member.replace_directory(follows_barrier=False)
         if mode is StartMode.BOOTSTRAP:
             member.machine.update_record(voter_tag=UNTAGGED)

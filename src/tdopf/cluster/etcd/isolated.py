@@ -1,4 +1,4 @@
-"""An etcd process outside the cluster: it tests an executable, or serves a copy of a member's directory."""
+"""An etcd process outside the cluster: it tests an executable, serves a directory's copy, or forces a new cluster."""
 
 import asyncio
 import hashlib
@@ -10,12 +10,14 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.schema import Address
+from tdopf.cluster.config.schema import Address, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
+from tdopf.cluster.etcd.database import read_applied_index
 from tdopf.cluster.etcd.member_client import MemberClient
+from tdopf.cluster.etcd.membership import VoterUrl, get_peer_url, parse_voter_url
 from tdopf.cluster.etcd.messages import EtcdError, Get
-from tdopf.cluster.etcd.process import build_common_options, run_etcd
-from tdopf.cluster.etcd.wal import list_segments, parse_file_index
+from tdopf.cluster.etcd.process import build_common_options, get_data_directory, run_etcd
+from tdopf.cluster.etcd.wal import commit_whole_log, list_segments, parse_file_index
 from tdopf.filesystem.volatile_record import MEMORY_DIRECTORY
 
 _POLL_SECONDS = 0.02
@@ -60,32 +62,54 @@ async def run_isolated_etcd(
     with tempfile.TemporaryDirectory(
         prefix=_format_prefix(directory), dir=parent_directory, ignore_cleanup_errors=True
     ) as name:
-        options = build_common_options(directory, binary)
         if source_directory:
             await asyncio.to_thread(_copy_member_files, source_directory, Path(name, "data"))
-            # The copy has the member's identity. With no peer certificate, the other members refuse its connections.
-            options = {option: value for option, value in options.items() if not option.startswith("peer-")}
-            options["force-new-cluster"] = "true"
-        with socket.create_server(("127.0.0.1", 0)) as unused_socket:
-            address = Address(*unused_socket.getsockname())
-        options |= {
-            "name": "isolated",
-            "data-dir": "data",
-            "listen-client-urls": f"https://{address}",
-            "advertise-client-urls": f"https://{address}",
-            "listen-peer-urls": _PEER_URL,
-            "initial-advertise-peer-urls": _PEER_URL,
-            "initial-cluster": f"isolated={_PEER_URL}",
-        }
-        log_path = Path(name, "etcd.log")
-        async with run_etcd(binary, options, log_path, Path(name)) as process:
-            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-                while not await _is_answering(client, address):
-                    if process.returncode is not None:
-                        output = log_path.read_text(errors="replace").strip()[-500:]
-                        raise EtcdError(f"{binary.path} exited with status {process.returncode}: {output}")
-                    await asyncio.sleep(_POLL_SECONDS)
+        async with _run_sole_member(directory, binary, client, Path(name), Path(name, "data")) as address:
             yield address
+
+
+async def remove_other_members(
+    directory: ClusterDirectory, binary: EtcdBinary, client: MemberClient, member: NodeConfig
+) -> None:
+    """Make the stopped ``member`` the only voter in its own log, at its configured address. It keeps every entry."""
+    data_directory = get_data_directory(directory, member.name)
+    commit_whole_log(data_directory, read_applied_index(data_directory) or 0)
+    with tempfile.TemporaryDirectory(dir=_choose_parent_directory(directory, None)) as name:
+        async with _run_sole_member(directory, binary, client, Path(name), data_directory) as address:
+            (voter,) = await client.list_members(address)
+            peer_url = VoterUrl(get_peer_url(member), parse_voter_url(voter).tag)
+            await client.set_peer_url(address, voter["ID"], str(peer_url))
+
+
+@asynccontextmanager
+async def _run_sole_member(
+    directory: ClusterDirectory, binary: EtcdBinary, client: MemberClient, working_directory: Path, data_directory: Path
+) -> AsyncIterator[Address]:
+    options = build_common_options(directory, binary)
+    if data_directory.exists():
+        # It has the member's identity. With no peer certificate, the other members refuse its connections.
+        options = {option: value for option, value in options.items() if not option.startswith("peer-")}
+        options["force-new-cluster"] = "true"
+    with socket.create_server(("127.0.0.1", 0)) as unused_socket:
+        address = Address(*unused_socket.getsockname())
+    options |= {
+        "name": "isolated",
+        "data-dir": data_directory,
+        "listen-client-urls": f"https://{address}",
+        "advertise-client-urls": f"https://{address}",
+        "listen-peer-urls": _PEER_URL,
+        "initial-advertise-peer-urls": _PEER_URL,
+        "initial-cluster": f"isolated={_PEER_URL}",
+    }
+    log_path = working_directory / "etcd.log"
+    async with run_etcd(binary, options, log_path, working_directory) as process:
+        async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+            while not await _is_answering(client, address):
+                if process.returncode is not None:
+                    output = log_path.read_text(errors="replace").strip()[-500:]
+                    raise EtcdError(f"{binary.path} exited with status {process.returncode}: {output}")
+                await asyncio.sleep(_POLL_SECONDS)
+        yield address
 
 
 def _copy_member_files(source: Path, destination: Path) -> None:

@@ -66,6 +66,14 @@ class MemberClient:
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdUnavailableError(f"{url}: {type(error).__name__}") from error
 
+    async def list_members(self, address: Address) -> list[Json]:
+        url = f"https://{address}/v3/cluster/member/list"
+        return list((await self._send_request(url, {"linearizable": True}, _SCAN_TIMEOUT_SECONDS))["members"])
+
+    async def set_peer_url(self, address: Address, member_id: str, peer_url: str) -> None:
+        url = f"https://{address}/v3/cluster/member/update"
+        await self._send_request(url, {"ID": member_id, "peerURLs": [peer_url]}, _SCAN_TIMEOUT_SECONDS)
+
     async def read_store_hash(self, address: Address, revision: int) -> StoreHash:
         url = f"https://{address}/v3/maintenance/hashkv"
         timeout_seconds = self._hash_timeouts.get(address, _SCAN_TIMEOUT_SECONDS)

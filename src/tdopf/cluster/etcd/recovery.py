@@ -10,7 +10,6 @@ import itertools
 import logging
 import uuid
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from types import NoneType
@@ -22,12 +21,10 @@ from tdopf.cluster.config.schema import Address, ClusterConfig, Role
 from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import Get, KeyValue
 from tdopf.cluster.etcd.recovery_plan import (
-    EMPTY_LOG_POSITION,
     Assurance,
     MemberActivity,
     MemberDisk,
     StartMode,
-    choose_empty_voters,
     exclude_abandoned_logs,
     list_absent_token_holders,
     needs_recovery,
@@ -76,7 +73,6 @@ PROBE_MEMBER = Method("gate.probe_member", GateRequest, MemberProbe)
 STOP_MEMBER = Method("gate.stop_member", GateRequest, MemberDisk)
 CONFIRM_STOP = Method("gate.confirm_stop", GateRequest, NoneType)
 START_MEMBER = Method("gate.start_member", GateRequest, NoneType)
-LIST_VOTER_URLS = Method("gate.list_voter_urls", GateRequest, list[str])
 READ_REPLICA = Method("gate.read_replica", ReplicaRequest, list[list[KeyValue]])
 READ_ENTRY_DIGESTS = Method("gate.read_entry_digests", EntryRequest, list[EntryDigest])
 
@@ -158,16 +154,6 @@ async def _restart_members(
     # This shows that all members were stopped at one instant, and that no earlier recovery can still start one.
     await call_gates(CONFIRM_STOP, stops)
     logger.info("starting etcd", extra={"disks": disks, "plan": plan, "assurance": assurance.name})
-    if assurance is Assurance.LOSS_IS_ACCEPTED and StartMode.EMPTY in plan.values():
-        # No later recovery corrects this choice, so it follows the membership in the surviving logs.
-        survivors = [name for name, mode in plan.items() if mode is StartMode.RESUME]
-        await call_gates(START_MEMBER, [GateRequest(name, recovery_id) for name in survivors])
-        plan = {name: mode for name, mode in plan.items() if name not in survivors}
-        with suppress(RpcError):  # Directory version 3 lacks this method.
-            newest = max(survivors, key=lambda name: disks[name].log_position or EMPTY_LOG_POSITION)
-            (voter_urls,) = await call_gates(LIST_VOTER_URLS, [GateRequest(newest)])
-            peer_urls = {name: url for name, url in get_peer_urls(config).items() if name in disks}
-            plan = choose_empty_voters(peer_urls, survivors, voter_urls)
     await call_gates(START_MEMBER, [GateRequest(name, recovery_id, mode) for name, mode in plan.items()])
 
 

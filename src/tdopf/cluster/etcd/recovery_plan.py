@@ -16,6 +16,7 @@ class StartMode(StrEnum):
     RESUME = "resume"  # On the member's own directory.
     EMPTY = "empty"  # With its identity and no log: it can vote for a member that has one, but cannot campaign.
     BOOTSTRAP = "bootstrap"  # As a founder of a new cluster.
+    ALONE = "alone"  # On its own directory, as the only voter. The others then join it.
 
 
 class Assurance(IntEnum):
@@ -53,6 +54,7 @@ class MemberActivity(msgspec.Struct, frozen=True):
     is_running: bool  # Or about to be started.
     is_serving: bool
     is_starting: bool = False  # Running, and still within the time that it may take to serve.
+    awaits_voters: bool = False  # It has lately started alone, and may lack a quorum while another member joins.
 
 
 class RecoveryBlockedError(RefusedError):
@@ -64,7 +66,7 @@ class RecoveryBlockedError(RefusedError):
 
 
 def needs_recovery(members: list[MemberActivity], is_election_overdue: bool, absent_count: int = 0) -> bool:
-    if any(member.is_serving for member in members):
+    if any(member.is_serving or (member.awaits_voters and not is_election_overdue) for member in members):
         return False
     if sum(member.is_running for member in members) < compute_majority(len(members) + absent_count):
         return True
@@ -138,23 +140,6 @@ def exclude_abandoned_logs(
     return {name: replace(disk, log_position=None) if name in abandoned else disk for name, disk in disks.items()}
 
 
-def choose_empty_voters(
-    peer_urls: Mapping[str, str], survivors: list[str], voter_urls: list[str]
-) -> dict[str, StartMode]:
-    """Choose the members that complete a quorum of ``voter_urls`` with the ``survivors``.
-
-    ``peer_urls`` has the address of each stopped member. One that has moved since the surviving log has no vote in it.
-    """
-    voters = [name for name, url in peer_urls.items() if url in voter_urls]
-    missing_count = max(0, compute_majority(len(voter_urls)) - sum(name in voters for name in survivors))
-    candidates = [name for name in voters if name not in survivors]
-    if len(candidates) < missing_count:
-        missing_urls = ", ".join(url for url in voter_urls if url not in peer_urls.values())
-        reason = f"the surviving etcd log needs {missing_count - len(candidates)} more of its members at {missing_urls}"
-        raise RecoveryBlockedError(reason, None)
-    return dict.fromkeys(candidates[:missing_count], StartMode.EMPTY)
-
-
 def _exclude_foreign_voters(
     ranking: list[str], disks: Mapping[str, MemberDisk], majority: int, assurance: Assurance
 ) -> list[str]:
@@ -200,9 +185,10 @@ def _plan_without_majority_of_logs(
         if absent_count or assurance < Assurance.LOSS_IS_ACCEPTED:
             raise RecoveryBlockedError(reason, None if absent_count else Assurance.LOSS_IS_ACCEPTED)
         return dict.fromkeys(disks, StartMode.BOOTSTRAP)
-    if (absent_count or len(lost) >= majority) and assurance < Assurance.LOSS_IS_ACCEPTED:
-        raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
-    _exclude_foreign_voters(survivors, disks, len(survivors), assurance)
+    if absent_count or len(lost) >= majority or any(disks[name].has_foreign_voter for name in survivors):
+        if assurance < Assurance.LOSS_IS_ACCEPTED:
+            raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
+        return {max(survivors, key=lambda name: disks[name].log_position or EMPTY_LOG_POSITION): StartMode.ALONE}
     # An unfinished rejoin may have ended a member's vote. If the choice yields no quorum, the next recovery differs.
     candidates = random.sample(lost, len(lost)) + random.sample(rejoining, len(rejoining))
     empty = candidates[: majority - len(survivors)]

@@ -59,7 +59,7 @@ async def prepare_rejoin(
     """
     await write_barrier(member.peers, member.config.name)
     members = await list_members(member.peers)
-    record = member.machine.record
+    record, voter_count = member.machine.record, sum(not each.get("isLearner") for each in members)
     tag = record.generation if record.voter_tag is None else record.voter_tag
     voter_id = find_voter_id(members, member.config, tag)
     if (later_tag := find_highest_tag(members, member.config)) > record.generation:
@@ -74,11 +74,12 @@ async def prepare_rejoin(
         binary = await member.find_binary()
         # The peers have advanced while the logs were read.
         if _may_receive_snapshot(log.commit_index, statuses | await member.client.read_statuses(list(statuses))):
-            await _choose_leader(member, await member.comparer.find_sources(member.get_peers()), needs_new_term=False)
+            sources = await member.comparer.find_sources(member.get_peers(), voter_count)
+            await _choose_leader(member, sources, needs_new_term=False)
         return binary, name_peer_urls(members, member.config)
 
     binary = await member.find_binary_for_join()
-    sources = await member.comparer.find_sources(member.get_peers())
+    sources = await member.comparer.find_sources(member.get_peers(), voter_count)
     # A leader never sends again what a member has acknowledged in its term.
     await _choose_leader(member, sources, needs_new_term=voter_id is not None)
     if voter_id is None:

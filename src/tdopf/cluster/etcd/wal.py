@@ -1,6 +1,7 @@
 """Reading Raft's entries, vote and commit index from an etcd member's write-ahead log."""
 
 import hashlib
+import os
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
@@ -43,6 +44,7 @@ class _Record(NamedTuple):
     payload: memoryview
     previous_crc: int
     crc: int
+    end_offset: int
 
     def has_valid_crc(self) -> bool:
         return update_crc(self.previous_crc, self.payload) == self.crc
@@ -126,6 +128,36 @@ def _read_entries(data_directory: Path, first_index: int, last_index: int, commi
     return entries[:committed_count] if committed_only else entries
 
 
+def commit_whole_log(data_directory: Path, applied_index: int) -> None:
+    """Record every entry of a stopped member as committed, after adding empty ones up to ``applied_index``.
+
+    ``--force-new-cluster`` discards the entries after the recorded commit index, which lags behind the last
+    acknowledged write. It then appends entries of its own, which etcd skips if the database is ahead of them.
+    """
+    position, path = read_log_state(data_directory).position, list_segments(data_directory)[-1]
+    assert position is not None
+    records = list(_iterate_records(memoryview(path.read_bytes())))
+    state = next((each.fields for each in reversed(records) if each.type == _STATE_RECORD), {1: 0, 2: 0})
+    last_index, term = max(position.log_index, applied_index), max(position.term, state[1])
+    payloads = [
+        (_ENTRY_RECORD, _encode_integers(_NORMAL_ENTRY, term, index))
+        for index in range(position.log_index + 1, last_index + 1)
+    ]
+    frames, crc = [], records[-1].crc
+    for record_type, payload in [*payloads, (_STATE_RECORD, _encode_integers(term, state[2], last_index))]:
+        crc = update_crc(crc, payload)
+        body = _encode_integers(record_type, crc) + bytes([3 << 3 | _LENGTH_DELIMITED, len(payload)]) + payload
+        padding_bytes = -len(body) % _FRAME_HEADER.size
+        header = len(body) | ((0x80 | padding_bytes) << _LENGTH_BITS if padding_bytes else 0)
+        frames.append(_FRAME_HEADER.pack(header) + body + bytes(padding_bytes))
+    with path.open("r+b") as file:
+        file.seek(records[-1].end_offset)
+        file.write(b"".join(frames))
+        file.truncate()  # A torn record may follow.
+        file.flush()
+        os.fsync(file.fileno())
+
+
 def can_resume_log(own_entries: list[EntryDigest], committed_entries: list[EntryDigest]) -> bool:
     """Return whether Raft makes a log equal to the cluster's. Both lists start at the last entry that it committed.
 
@@ -156,7 +188,7 @@ def _iterate_records(segment: memoryview) -> Iterator[_Record]:
                 and update_crc(previous_crc, payload) == record[2]
             ):
                 fields, data = _parse_message(payload)
-                yield _Record(record[1], defaultdict(int, fields), data, payload, previous_crc, record[2])
+                yield _Record(record[1], defaultdict(int, fields), data, payload, previous_crc, record[2], offset)
             previous_crc = record[2]
     except (struct.error, LookupError, ValueError):
         return
@@ -199,6 +231,16 @@ def _parse_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
         else:
             raise ValueError(f"invalid field with tag {tag} before offset {offset}")
     return integers, payload
+
+
+def _encode_integers(*values: int) -> bytes:
+    """Return a Protocol Buffers message that has ``values`` as its fields 1, 2 and so on."""
+    message = bytearray()
+    for field_number, value in enumerate(values, 1):
+        message.append(field_number << 3 | _VARINT)
+        shifts = range(0, max(value.bit_length(), 1), 7)
+        message += bytes(value >> shift & 0x7F | 0x80 * (shift != shifts[-1]) for shift in shifts)
+    return bytes(message)
 
 
 def _parse_varint(message: memoryview, offset: int) -> tuple[int, int]:

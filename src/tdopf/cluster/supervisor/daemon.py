@@ -10,8 +10,8 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -34,6 +34,16 @@ _POLL_SECONDS = 0.02
 _FILE_LOCK = struct.Struct("hhqqi0q")
 
 
+@contextmanager
+def lock_directory(directory: ClusterDirectory) -> Iterator[None]:
+    with directory.lock_path.open("a") as lock_file:
+        try:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            raise InputError(f"a supervisor is already running on {directory.path}") from error
+        yield
+
+
 def run_supervisor(directory: ClusterDirectory) -> None:
     """Supervise the host's nodes until SIGTERM or SIGINT."""
 
@@ -42,11 +52,7 @@ def run_supervisor(directory: ClusterDirectory) -> None:
             await Supervisor(context).run()
 
     directory.read_config().get_host(directory.read_host_name())
-    with directory.lock_path.open("a") as lock_file:
-        try:
-            fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
-            raise InputError(f"a supervisor is already running on {directory.path}") from error
+    with lock_directory(directory):
         directory.upgrade_format_version()
         ensure_cache_home(directory.path)
         create_directory(directory.log_directory)

@@ -52,7 +52,6 @@ class EtcdMembers:
             recovery.CONFIRM_STOP: lambda request: self._get_member(request).gate.confirm_stop(request),
             recovery.START_MEMBER: lambda request: self._get_member(request).gate.start_member(request),
             recovery.READ_ENTRY_DIGESTS: lambda request: self._get_member(request).gate.read_entry_digests(request),
-            recovery.LIST_VOTER_URLS: lambda request: self._get_member(request).gate.list_voter_urls(),
             recovery.READ_REPLICA: lambda request: self._get_member(request).reader.read_ranges(request.ranges),
             HOLD_TOKEN: lambda request: self._get_member(request).gate.hold_token(request),
             REDEEM_TOKEN: lambda request: self._get_member(request).gate.redeem_token(request),

@@ -1,0 +1,150 @@
+"""Making a one-machine cluster of the only host that is left. See journal/lone-host.md."""
+
+import asyncio
+import os
+import secrets
+import time
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.catalog.grid_store import GridStore
+from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.transitions import Change, mark_publications_lost
+from tdopf.cluster.config import layout
+from tdopf.cluster.config.certificates import create_authority, issue_certificate
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.machines import list_voter_hosts
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.etcd.binary import find_etcd
+from tdopf.cluster.etcd.isolated import remove_other_members
+from tdopf.cluster.etcd.member_client import MemberClient
+from tdopf.cluster.etcd.process import get_data_directory
+from tdopf.cluster.etcd.recovery_plan import Assurance
+from tdopf.cluster.etcd.versions import read_data_version
+from tdopf.cluster.etcd.wal import list_segments, read_log_state
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS
+from tdopf.cluster.supervisor.daemon import get_supervisor_pid, lock_directory, spawn_supervisor, stop_supervisor
+from tdopf.cluster.supervisor.local_cluster import run_with_context
+from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION
+from tdopf.cluster.supervisor.operations import resume_cluster
+from tdopf.cluster.supervisor.ports import is_port_free
+from tdopf.cluster.supervisor.status import wait_until_ready
+from tdopf.cpu import count_cores
+from tdopf.filesystem.cache_directory import ensure_cache_home
+from tdopf.filesystem.durability import remove_durably, write_durably
+from tdopf.model.errors import InputError
+
+# A service manager restarts `tdopf node` within this time, and would fail beside a supervisor that the command starts.
+_SERVICE_RESTART_SECONDS = 5.0
+_POLL_SECONDS = 0.1
+
+
+class TakeoverReport(msgspec.Struct, frozen=True):
+    last_write_time: float  # Of this host's etcd log. What the other hosts acknowledged later is lost.
+    latest_case_ids: dict[str, str | None]  # By grid name.
+    losses: list[str]  # Those that are certain.
+
+
+def take_over_cluster(
+    path: Path, hostname: str | None = None, *, keeps_tokens: bool = False, stop_with_caller: bool = False
+) -> TakeoverReport:
+    """Serve from the host directory at ``path`` alone, at ``hostname``. A repetition completes an interrupted call."""
+    directory = ClusterDirectory(path)
+    current, host_name = directory.read_config(), directory.read_host_name()
+    config = layout.reduce_to_host(current, host_name, hostname, count_cores())
+    config = replace(config, cluster_id=secrets.token_hex(8), revision=current.revision + 1)
+    member = _check_host(directory, config)
+    if len(current.hosts) > 1:
+        run_with_context(path, _refuse_reachable_majority)
+    stop_supervisor(directory)
+    with lock_directory(directory):
+        last_write_time = list_segments(get_data_directory(directory, member.name))[-1].stat().st_mtime
+        directory.upgrade_format_version()
+        ensure_cache_home(directory.path)
+        write_durably(directory.token_replacement_path)
+        # The former hosts' garbage collection would delete this one's new blobs, so they must never connect again.
+        create_authority(directory, config.cluster_id)
+        issue_certificate(directory, directory, host_name, config.list_hostnames(host_name))
+        asyncio.run(_make_sole_member(directory, member))
+        remove_durably(directory.config_vote_path)
+        directory.write_config(config, replaces_edit=True)
+    deadline = time.monotonic() + _SERVICE_RESTART_SECONDS
+    while get_supervisor_pid(directory) is None and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+    if get_supervisor_pid(directory) is None:
+        spawn_supervisor(directory, stop_with_caller=stop_with_caller)
+
+    async def resume_service(context: ClusterContext) -> TakeoverReport:
+        await wait_until_ready(context, [member, *config.get_nodes(Role.STORAGE)])
+        latest_case_ids, losses = await _inspect_grids(context) if config.get_nodes(Role.STORAGE) else ({}, [])
+        await resume_cluster(context, Assurance.DISKS_ARE_CURRENT, keeps_tokens=keeps_tokens)
+        await wait_until_ready(context, config.nodes)
+        losses += [
+            f"this host had no replica of storage group {number}, so the node voltages that it held are lost"
+            for number, nodes in current.storage_groups.items()
+            if nodes and all(node.host != host_name for node in nodes)
+        ]
+        return TakeoverReport(last_write_time, latest_case_ids, losses)
+
+    return run_with_context(path, resume_service)
+
+
+def _check_host(directory: ClusterDirectory, config: ClusterConfig) -> NodeConfig:
+    """Return the host's etcd member, or raise ``InputError`` before anything has changed."""
+    (host,), members = config.hosts, config.get_nodes(Role.ETCD)
+    directory.check_format_version()
+    if (owner_id := directory.path.stat().st_uid) != os.geteuid():
+        raise InputError(f"{directory.path} belongs to user ID {owner_id}: run this command as that user")
+    if len(members) != 1:
+        raise InputError(f"host {host.name} has {len(members)} etcd members; expected 1")
+    if read_log_state(data_directory := get_data_directory(directory, members[0].name)).position is None:
+        raise InputError(f"{data_directory} has no etcd log: use another host, or restore a backup")
+    if not is_port_free(Address(listen_host := host.listen_host or host.hostname, 0)):
+        raise InputError(f"this machine cannot listen on {listen_host}: give its own address with --address")
+    return members[0]
+
+
+async def _refuse_reachable_majority(context: ClusterContext) -> None:
+    config, own_name = context.config, context.directory.read_host_name()
+    voters = list_voter_hosts(config)
+    names = {config.get_host(name).address: name for name in voters if name != own_name}
+    replies = await context.rpc.gather_replies(list(names), GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS)
+    if len(replies) + 1 >= compute_majority(len(voters)):
+        raise InputError(
+            f"nothing was changed, because this host is a majority with {', '.join(map(names.__getitem__, replies))}: "
+            "use `tdopf cluster resume`, or stop `tdopf node` there"
+        )
+
+
+async def _make_sole_member(directory: ClusterDirectory, member: NodeConfig) -> None:
+    binary = find_etcd(read_data_version(get_data_directory(directory, member.name)))
+    async with AsyncExitStack() as stack:
+        client = MemberClient(directory.create_tls_context(server_side=False))
+        stack.push_async_callback(client.close)
+        await remove_other_members(directory, binary, client, member)
+
+
+async def _inspect_grids(context: ClusterContext) -> tuple[dict[str, str | None], list[str]]:
+    """Give up each latest result whose tables this host had not received, since every forecast would need them."""
+    store, latest_case_ids, losses = GridStore(context.etcd, context.blobs), {}, []
+    for record in await store.read_all_grids():
+        case = record.latest.case if record.latest else None
+        try:
+            await store.read_grid(record.id)
+            if case and await context.blobs.retain([ref for ref in (case.result, case.tables) if ref]):
+                await store.update_grid(record.id, _drop_latest_result)
+                losses.append(f"this host lacks the result for {case.case_id} of grid {record.name}")
+                case = None
+        except MetadataBehindError as error:
+            losses.append(str(error))
+        latest_case_ids[record.name] = case.case_id if case else None
+    return latest_case_ids, losses
+
+
+def _drop_latest_result(record: GridRecord) -> Change:
+    return Change(mark_publications_lost(record, record.latest.case.sequence_time) if record.latest else record)
