@@ -123,6 +123,37 @@ def add_storage_group(host_names: tuple[str, ...], data_directory: Path, as_json
         )
 
 
+@command.command("set-address")
+@click.argument("host_name", metavar="HOST")
+@click.argument("hostname", metavar="ADDRESS")
+@click.option("--gateways", "moves_gateways", is_flag=True, help="Move its gateways too, which changes their URLs.")
+@data_directory_option
+@json_option
+def set_address(data_directory: Path, as_json: bool, **options: Any) -> None:
+    """Move a host's nodes to another of its addresses, one at a time, while serving.
+
+    The host of `cluster up` is named local, and needs this before other machines can join it.
+    """
+    from tdopf.cluster.supervisor import growth
+
+    _run_operation(data_directory, lambda context: growth.set_host_address(context, **options), as_json)
+
+
+@command.command("set-replicas")
+@click.argument("replica_count", type=click.Choice([3, 5, 7]))
+@data_directory_option
+@json_option
+def set_replicas(replica_count: int, data_directory: Path, as_json: bool) -> None:
+    """Put this many replicas of etcd and of each storage group on different hosts, while serving.
+
+    It also adds coordinators and gateways, and returns once the new replicas have copied all data. The count cannot be
+    reduced. After an interruption, repeat the command.
+    """
+    from tdopf.cluster.supervisor import growth
+
+    _run_operation(data_directory, lambda context: growth.set_replica_count(context, replica_count), as_json)
+
+
 @command.command("stop-node")
 @click.argument("node_name", metavar="NODE")
 @data_directory_option

@@ -163,7 +163,7 @@ def test_replicas_move_one_at_a_time_and_keep_their_count():
     check_transition(config, one_moved)
     with pytest.raises(InputError, match="one storage node at a time"):
         check_transition(config, layout.move_node(one_moved, "storage-1", "a"))
-    with pytest.raises(InputError, match="not added, removed or renamed"):
+    with pytest.raises(InputError, match="not removed or renamed"):
         check_transition(config, layout.remove_nodes(config, ["etcd-2"]))
     with pytest.raises(InputError, match="still runs etcd-0, storage-0"):
         layout.remove_host(config, "a")
@@ -182,7 +182,7 @@ def edit_nodes(config, names, **changes):
         (lambda config: edit_nodes(config, ["storage-0"], host="b", port=9000), "host b already runs storage-1"),
         (lambda config: msgspec.structs.replace(config, cluster_id="other"), "cluster_id is 'other'"),
         (lambda config: layout.merge_settings(config, {"storage": {"min_free": 5}}), "min_free"),
-        (lambda config: layout.remove_nodes(config, ["storage-2"]), "not added, removed or renamed"),
+        (lambda config: layout.remove_nodes(config, ["storage-2"]), "not removed or renamed"),
         (lambda config: layout.remove_nodes(config, ["coordinator-0", "coordinator-1"]), "last coordinator"),
         (
             lambda config: msgspec.structs.replace(
@@ -202,7 +202,7 @@ def test_supervisor_refuses_an_invalid_successor_from_any_sender(directory, chan
 def test_supervisor_that_missed_revisions_adopts_several_moves_but_no_removal(directory):
     moved = layout.move_node(layout.move_node(directory.read_config(), "storage-0", "d"), "storage-1", "a")
     moved = msgspec.structs.replace(moved, revision=3)
-    with pytest.raises(InputError, match="not added, removed or renamed"):
+    with pytest.raises(InputError, match="not removed or renamed"):
         asyncio.run(adopt_config(directory, layout.remove_nodes(moved, ["storage-2"])))
     asyncio.run(adopt_config(directory, moved))
     assert directory.read_config() == directory.read_edited_config() == moved

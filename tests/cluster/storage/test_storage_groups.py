@@ -88,7 +88,7 @@ def test_groups_are_added_on_the_emptiest_hosts_and_keep_their_nodes():
     swapped = [replace(config.get_node("storage-0"), storage_group=1), replace(config.nodes[-1], storage_group=0)]
     assert layout.replace_nodes(config, swapped[:1]).find_problems() == ["storage group 1 has 4 nodes; expected 2"]
     for updated in (initial, layout.replace_nodes(config, swapped)):
-        with pytest.raises(InputError, match="not added, removed or renamed"):
+        with pytest.raises(InputError, match="not removed or renamed"):
             check_transition(config, updated)
 
 

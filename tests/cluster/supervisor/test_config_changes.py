@@ -63,7 +63,7 @@ def test_refused_edit_is_neither_distributed_nor_discarded(cluster, directory_na
     if not has_adopted_config and directory_name != ".":
         start_hosts(cluster, "a")
 
-    with pytest.raises(InputError, match="not added, removed or renamed"):
+    with pytest.raises(InputError, match="not removed or renamed"):
         caller.run(operations.apply_edited_config)
     caller.run(lambda context: update_config(context, set_setting(1)))
     configs = read_host_configs(cluster)

@@ -22,6 +22,7 @@ from tdopf.cluster.config.schema import (
 from tdopf.model.errors import InputError
 
 DEFAULT_SUPERVISOR_PORT = 7400
+DEFAULT_GATEWAY_PORT = 7380
 # Above this worker count, relays run by default, so that coordinator.use_relays can be turned on while serving.
 RELAY_WORKER_THRESHOLD = 64
 REPLICA_COUNTS = (3, 5, 7)
@@ -156,6 +157,9 @@ def plan_deployment(
 
 
 def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> ClusterConfig:
+    if len(config.hosts) == 1:  # Its simulated failure domains would keep a feeder's standby on the same machine.
+        nodes = [node for node in config.nodes if node.role is not Role.RELAY]
+        config = replace_nodes(config, [replace(node, failure_domain=node.host) for node in nodes])
     return assign_relays(scale_workers(replace(config, hosts=(*config.hosts, host)), host.name, worker_count))
 
 
@@ -186,13 +190,18 @@ def remove_host(config: ClusterConfig, host_name: str) -> ClusterConfig:
     return replace(config, hosts=tuple(other for other in config.hosts if other != host))
 
 
+def set_hostname(config: ClusterConfig, host_name: str, hostname: str) -> ClusterConfig:
+    """Move the host and all of its nodes to ``hostname``, with the same ports."""
+    host = config.get_host(host_name)
+    moved = parse_host(f"{host_name}={Address(hostname, host.port)}", host.listen_host)
+    config = replace(config, hosts=tuple(moved if each == host else each for each in config.hosts))
+    return replace_nodes(config, [replace(node, hostname=moved.hostname) for node in config.get_host_nodes(host_name)])
+
+
 def reduce_to_host(config: ClusterConfig, host_name: str, hostname: str | None, worker_count: int) -> ClusterConfig:
     """Return a cluster of one host, at ``hostname`` if given. It gets a node of each role and group that it lacks."""
-    host, nodes = config.get_host(host_name), config.get_host_nodes(host_name)
-    if hostname:
-        host = parse_host(f"{host_name}={Address(hostname, host.port)}", host.listen_host)
-        nodes = [replace(node, hostname=host.hostname) for node in nodes]
-    reduced = replace(config, hosts=(host,), nodes=tuple(nodes))
+    config = set_hostname(config, host_name, hostname) if hostname else config
+    reduced = replace(config, hosts=(config.get_host(host_name),), nodes=tuple(config.get_host_nodes(host_name)))
     for group in config.storage_groups.keys() if config.get_nodes(Role.STORAGE) else ():
         if not reduced.storage_groups.get(group):
             reduced = add_storage_node(reduced, host_name, group)

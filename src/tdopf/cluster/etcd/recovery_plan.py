@@ -93,6 +93,11 @@ def plan_recovery(
     ranking = sorted(logs, key=lambda name: (logs[name], disks[name].vote_term), reverse=True)
     ranking = _exclude_foreign_voters(ranking, disks, majority, assurance)
     started = ranking[: max(majority, sum(logs[name] == logs[ranking[0]] for name in ranking))]
+    # While a member is being added, the voters are one fewer, and their quorum can omit one of the started members.
+    is_growing = member_count % 2 == 0 and member_count > 2
+    if is_growing and logs[started[0]] != logs[started[1]] and assurance < Assurance.DISKS_ARE_CURRENT:
+        reason = f"only {started[0]} has the newest log, and {member_count} etcd members may still have one voter fewer"
+        raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
     if absent_count and assurance < Assurance.DISKS_ARE_CURRENT:
         copies = [name for name in logs if disks[name].is_copy or disks[name].has_foreign_voter]
         old_count = max(len(copies), int(assurance < Assurance.NO_DISK_IMAGES))

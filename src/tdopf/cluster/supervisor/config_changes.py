@@ -23,7 +23,12 @@ from tdopf.cluster.supervisor.config_exchange import (
 from tdopf.cluster.supervisor.config_vote import choose_successor
 from tdopf.cluster.supervisor.config_voter import read_vote
 from tdopf.cluster.supervisor.messages import ClusterError
-from tdopf.cluster.supervisor.replica_moves import check_address_change, check_service_moves, wait_until_movable
+from tdopf.cluster.supervisor.replica_moves import (
+    check_address_change,
+    check_service_moves,
+    wait_until_growable,
+    wait_until_movable,
+)
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -84,6 +89,7 @@ async def _commit_successor(
         if not (accepts_data_loss and candidate == proposal):
             await wait_until_movable(context, current, candidate, needs_target=not is_accepted)
             if not is_accepted:
+                await wait_until_growable(context, current, candidate)
                 await check_service_moves(context, current, candidate)
                 await check_address_change(context, current, candidate)
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.machines import list_voter_hosts
-from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role
+from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_DIGEST, GET_CONFIG_REVISION
@@ -138,8 +138,17 @@ async def validate_successor(current: ClusterConfig, updated: ClusterConfig) -> 
 def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
     """Refuse a change after which a majority of replicas might lack an acknowledged write, or be unreachable."""
     _check_replica_names(current, updated)
+    _check_loopback_addresses(current, updated)
     for replicas in list_replica_sets(current):
-        moved = list_moved_nodes(replicas, updated)
+        moved, added = list_moved_nodes(replicas, updated), list_added_nodes(replicas, updated)
+        if added and len(added) + len(moved) > 1:
+            listed = ", ".join(node.name for node in (*added, *moved))
+            raise InputError(
+                f"add or move one {added[0].role} node at a time, not {listed}: use `cluster set-replicas`"
+            )
+        for node in added:
+            if neighbors := [other for other in replicas if other.host == node.host]:
+                raise InputError(f"host {node.host} already runs {neighbors[0].name}: add {node.name} to another host")
         if len(moved) > 1:
             raise InputError(
                 f"move one {moved[0].role} node at a time, not {len(moved)}; a new hostname or port is a move too: "
@@ -181,6 +190,25 @@ def list_moved_nodes(nodes: Sequence[NodeConfig], updated: ClusterConfig) -> lis
     ]
 
 
+def list_added_nodes(replicas: Sequence[NodeConfig], updated: ClusterConfig) -> list[NodeConfig]:
+    """Return the nodes that ``updated`` adds to the replica set ``replicas``."""
+    names = {node.name for node in replicas}
+    sets = [nodes for nodes in list_replica_sets(updated) if any(node.name in names for node in nodes)]
+    return [node for nodes in sets for node in nodes if node.name not in names]
+
+
+def _check_loopback_addresses(current: ClusterConfig, updated: ClusterConfig) -> None:
+    """A new host on another machine would reach none of the nodes that listen on a loopback address."""
+    names = {host.name for host in current.hosts}
+    remote = [host for host in updated.hosts if host.name not in names and not is_loopback(host.hostname)]
+    local = [node for node in updated.nodes if node.role is not Role.GATEWAY and is_loopback(node.hostname)]
+    if remote and local:
+        raise InputError(
+            f"host {remote[0].name} could not reach {local[0].name} at {local[0].address}: first run "
+            f"`tdopf cluster set-address {local[0].host} ADDRESS` with an address that other machines reach"
+        )
+
+
 def _check_replica_names(current: ClusterConfig, updated: ClusterConfig) -> None:
     """Check what no sequence of changes may alter."""
     if updated.cluster_id != current.cluster_id:
@@ -190,8 +218,8 @@ def _check_replica_names(current: ClusterConfig, updated: ClusterConfig) -> None
         replica_sets.append((Role.STORAGE, nodes, updated.storage_groups.get(group, [])))
     for role, current_nodes, updated_nodes in replica_sets:
         before, after = (sorted(node.name for node in nodes) for nodes in (current_nodes, updated_nodes))
-        if before != after:
-            raise InputError(f"the {role} nodes {before} can be moved, but not added, removed or renamed")
+        if not set(before) <= set(after) or (after and not before):
+            raise InputError(f"the {role} nodes {before} can be moved or added to, but not removed or renamed")
 
 
 async def _fetch_configs(

@@ -69,6 +69,7 @@ class Supervisor:
         self._host_name = context.directory.read_host_name()
         self._fork_clients = {roles: ForkClient(context.directory, roles) for roles in FORK_GROUPS}
         self._clock = ClockKeeper(context, self._host_name)
+        self._servers: dict[Address, asyncio.Task[None]] = {}
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
         self._etcd_members = EtcdMembers(context, self._host_name)
@@ -92,12 +93,10 @@ class Supervisor:
         await asyncio.gather(adopt_newest_config(self._context), self._exchange_first_states())
         await confirm_upgrade(self._context, self._host_name)
         host = next((other for other in self._context.config.hosts if other.name == host.name), host)
-        address = Address(host.listen_host or host.hostname, host.port)
         if self._directory.has_unapplied_edit(self._context.config):
             logger.warning("cluster.toml has an edit that is not in effect; see `tdopf cluster apply`")
-        tls_context = self._directory.create_tls_context(server_side=True)
-        server = RpcServer(address, tls_context, self._get_handlers(), self._admits_legacy_call)
-        logger.info("supervisor started", extra={"host": host.name, "address": str(address)})
+        self._listen_at(host.address, host.listen_host)
+        logger.info("supervisor started", extra={"host": host.name, "address": str(host.address)})
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_run_periodically(self._reconcile_nodes, _RECONCILE_INTERVAL_SECONDS))
@@ -114,8 +113,8 @@ class Supervisor:
                 tasks.create_task(_run_periodically(self._reset_after_retirement, _MIN_REGISTRATION_DELAY_SECONDS))
                 tasks.create_task(watch_vm_generation(lambda: self._registry.retire_machine("it was rolled back")))
                 tasks.create_task(_run_periodically(self._remove_obsolete_token_record, _RECONCILE_INTERVAL_SECONDS))
-                tasks.create_task(server.serve())
         finally:
+            await cancel_tasks(self._servers.values())
             # etcd stops last, so that the other nodes can release their leases.
             await cancel_tasks(task for node, task in self._tasks.items() if node.role is not Role.ETCD)
             await cancel_tasks(self._tasks.values())
@@ -123,6 +122,13 @@ class Supervisor:
             await asyncio.gather(*(client.close() for client in self._fork_clients.values()))
             await self._monitor.close()
             logger.info("supervisor stopped")
+
+    def _listen_at(self, host_address: Address, listen_host: str | None) -> None:
+        address = Address(listen_host or host_address.host, host_address.port)
+        if address not in self._servers:
+            tls_context = self._directory.create_tls_context(server_side=True)
+            server = RpcServer(address, tls_context, self._get_handlers(), self._admits_legacy_call)
+            self._servers[address] = asyncio.create_task(server.serve())
 
     def _get_handlers(self) -> Handlers:
         return {
@@ -138,6 +144,9 @@ class Supervisor:
             messages.TRUST_MACHINE: self._trust_machine,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
             messages.REQUEST_VOTE: self._voter.cast_vote,
+            messages.LISTEN_AT: lambda address: self._listen_at(
+                address, self._context.config.get_host(self._host_name).listen_host
+            ),
             messages.CHECK_MOVE_TARGET: self._check_move_target,
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
             messages.GET_CERTIFICATE: lambda _: self._directory.certificate_path.read_bytes(),

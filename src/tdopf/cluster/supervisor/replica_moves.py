@@ -1,7 +1,9 @@
-"""The conditions under which a replica's directory may be given up."""
+"""The conditions under which a replica's directory may be given up, or a replica added."""
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.etcd.membership import find_voter_id, list_members
@@ -9,7 +11,9 @@ from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberDisk
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.upgrade import confirm_upgrade
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.marks import synchronize_marks
 from tdopf.cluster.storage.messages import (
     COPY_BLOBS,
     GET_BUCKET_CHECKSUMS,
@@ -17,7 +21,12 @@ from tdopf.cluster.storage.messages import (
     REPAIR_BLOB,
     REQUEST_TIMEOUT_SECONDS,
 )
-from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, list_moved_nodes, list_replica_sets
+from tdopf.cluster.supervisor.config_exchange import (
+    PROBE_TIMEOUT_SECONDS,
+    list_added_nodes,
+    list_moved_nodes,
+    list_replica_sets,
+)
 from tdopf.cluster.supervisor.messages import CHECK_MOVE_TARGET, GET_CONFIG_REVISION, ClusterError
 from tdopf.cluster.transport.method import RemoteError, RpcError, is_remote_error
 
@@ -35,13 +44,30 @@ async def wait_until_movable(
     for replicas in list_replica_sets(current):
         for node in list_moved_nodes(replicas, updated):
             move = _ReplicaMove(context, current, updated, node, replicas)
-            while problem := await move.find_problem(needs_target=needs_target):
-                if time.monotonic() > deadline:
-                    raise ClusterError(
-                        f"{node.name} was not moved, because {problem}. Repeat the command once `tdopf cluster status` "
-                        "shows the nodes ready; if their disks are lost, use `cluster move-node --accept-data-loss`"
-                    )
-                await asyncio.sleep(_POLL_SECONDS)
+            if problem := await _wait_until_solved(partial(move.find_problem, needs_target=needs_target), deadline):
+                raise ClusterError(
+                    f"{node.name} was not moved, because {problem}. Repeat the command once `tdopf cluster status` "
+                    "shows the nodes ready; if their disks are lost, use `cluster move-node --accept-data-loss`"
+                )
+
+
+async def wait_until_growable(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:
+    """Return once every majority of each replica set that ``updated`` enlarges would have all data, or raise."""
+    deadline = time.monotonic() + _READY_TIMEOUT_SECONDS
+    for replicas in list_replica_sets(current):
+        for node in list_added_nodes(replicas, updated):
+            addition = _ReplicaAddition(context, current, updated, node, replicas)
+            if problem := await _wait_until_solved(addition.find_problem, deadline):
+                raise ClusterError(
+                    f"{node.name} was not added, because {problem}. Repeat the command once `tdopf cluster status` "
+                    "shows the nodes ready"
+                )
+
+
+async def _wait_until_solved(find_problem: Callable[[], Awaitable[str | None]], deadline: float) -> str | None:
+    while (problem := await find_problem()) and time.monotonic() <= deadline:
+        await asyncio.sleep(_POLL_SECONDS)
+    return problem
 
 
 async def check_service_moves(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:
@@ -82,82 +108,40 @@ def _has_log(disk: MemberDisk) -> bool:
     return disk.has_entries and not disk.has_failed
 
 
-class _ReplicaMove:
-    def __init__(
-        self,
-        context: ClusterContext,
-        current: ClusterConfig,
-        updated: ClusterConfig,
-        node: NodeConfig,
-        replicas: list[NodeConfig],
-    ) -> None:
-        self._context, self._config, self._node, self._replicas = context, current, node, replicas
-        self._successor = updated.get_node(node.name)
-        self._target = updated.get_host(self._successor.host)
-        self._majority = compute_majority(len(replicas))
+async def _find_target_problem(context: ClusterContext, updated: ClusterConfig, node: NodeConfig) -> str | None:
+    target = updated.get_host(node.host)
+    try:
+        await context.rpc.call(target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
+        await context.rpc.call(target.address, CHECK_MOVE_TARGET, node, timeout=_TARGET_TIMEOUT_SECONDS)
+    except RemoteError as error:
+        if not is_remote_error(error, NotImplementedError):  # A host of directory version 3.
+            return f"host {target.name} cannot run it: {error.message}"
+    except RpcError as error:
+        return f"the supervisor of host {target.name} is not reachable: {error}"
+    return None
+
+
+class _BlobSpreader:
+    """Has ``peers`` copy the blobs of ``node``, until ``copy_count`` of them hold each."""
+
+    def __init__(self, context: ClusterContext, node: NodeConfig, copy_count: int) -> None:
+        self._context, self._node, self._copy_count = context, node, copy_count
         self._unreplicated: dict[int, set[BlobRef]] | None = None  # By bucket.
 
-    async def find_problem(self, *, needs_target: bool) -> str | None:
-        running_names, ready_names = await self._probe_replicas()
-        others = [node for node in self._replicas if node != self._node]
-        ready = [node for node in others if node.name in ready_names]
-        if len(ready) < self._majority:
-            names = ", ".join(node.name for node in others if node not in ready)
-            return f"its data must remain on {self._majority} other replicas, and these are not ready: {names}"
-        if self._node.name not in running_names:
-            return None
-        if self._node.role is Role.ETCD and (problem := await self._find_unfinished_move()):
-            return problem
-        if needs_target and self._target.name != self._node.host and (problem := await self._find_target_problem()):
-            return problem
+    async def find_problem(self, peers: list[NodeConfig]) -> str | None:
         try:
-            blob_count = await self._replicate_blobs(ready) if self._node.role is Role.STORAGE else 0
+            blob_count = await self._replicate_blobs(peers) if self._node.role is Role.STORAGE else 0
         except RpcError as error:
-            return f"its blobs cannot be compared with those of the other replicas: {error}"
+            return f"the blobs of {self._node.name} cannot be compared with those of the other replicas: {error}"
         if not blob_count:
             return None
         return (
-            f"{blob_count} of its blobs are on fewer than {self._majority} other replicas "
+            f"{blob_count} blobs of {self._node.name} are on fewer than {self._copy_count} other replicas "
             "(if their disks are full, move the replica with the fewest stored bytes first)"
         )
 
-    async def _find_unfinished_move(self) -> str | None:
-        """A successor joins only after each earlier one, so until then a further move would only take away a vote."""
-        if not await self._context.etcd.is_member_serving(self._node.address, timeout=PROBE_TIMEOUT_SECONDS):
-            return None
-        try:
-            # A member has no name until its first start.
-            started = [member for member in await list_members(self._context.etcd) if member.get("name")]
-        except EtcdError as error:
-            return f"the etcd members cannot be listed: {error}"
-        names = [node.name for node in self._replicas if node != self._node and not find_voter_id(started, node)]
-        return f"{', '.join(names)} has not joined etcd since its own move" if names else None
-
-    async def _find_target_problem(self) -> str | None:
-        rpc, target = self._context.rpc, self._target
-        try:
-            await rpc.call(target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
-            await rpc.call(target.address, CHECK_MOVE_TARGET, self._successor, timeout=_TARGET_TIMEOUT_SECONDS)
-        except RemoteError as error:
-            if not is_remote_error(error, NotImplementedError):  # A host of directory version 3.
-                return f"host {target.name} cannot run it: {error.message}"
-        except RpcError as error:
-            return f"the supervisor of host {target.name} is not reachable: {error}"
-        return None
-
-    async def _probe_replicas(self) -> tuple[set[str], set[str]]:
-        """Return the names of the replicas that answer, and of those that have caught up."""
-        if self._node.role is Role.STORAGE:
-            statuses = await self._context.get_node_statuses(self._replicas)
-            running = {name: status for name, status in statuses.items() if status}
-            return set(running), {name for name, status in running.items() if status.is_ready}
-        probes = (await survey_members(self._config, self._context.rpc)).probes
-        serving_names = {name for name, probe in probes.items() if probe.activity.is_serving}
-        # Without a quorum, the move declares the member's disk lost, and the recovery compares the remaining logs.
-        return set(probes), serving_names or {name for name, probe in probes.items() if _has_log(probe.disk)}
-
     async def _replicate_blobs(self, peers: list[NodeConfig]) -> int:
-        """Ask ``peers`` to copy the node's blobs that no majority of them holds; return the count of those blobs.
+        """Ask ``peers`` to copy the node's blobs that too few of them hold; return the count of those blobs.
 
         A ``ready`` peer may have missed a write. Only the first call adds blobs, so new writes cannot delay the move.
         """
@@ -167,7 +151,7 @@ class _ReplicaMove:
                 rpc.call(node.address, GET_BUCKET_CHECKSUMS, None, timeout=REQUEST_TIMEOUT_SECONDS) for node in nodes
             ]
             checksums = enumerate(zip(*await asyncio.gather(*calls), strict=True))
-            buckets = [bucket for bucket, (own, *others) in checksums if others.count(own) < self._majority]
+            buckets = [bucket for bucket, (own, *others) in checksums if others.count(own) < self._copy_count]
         else:
             buckets = list(self._unreplicated)
         unreplicated, repairs = {}, []
@@ -175,7 +159,7 @@ class _ReplicaMove:
             listings = [rpc.call(node.address, LIST_BUCKET, bucket, timeout=REQUEST_TIMEOUT_SECONDS) for node in nodes]
             own_refs, *peer_refs = map(set, await asyncio.gather(*listings))
             candidates = own_refs if self._unreplicated is None else own_refs & self._unreplicated[bucket]
-            if refs := {ref for ref in candidates if sum(ref in held for held in peer_refs) < self._majority}:
+            if refs := {ref for ref in candidates if sum(ref in held for held in peer_refs) < self._copy_count}:
                 unreplicated[bucket] = refs
                 repairs += [(peer, ref) for peer, held in zip(peers, peer_refs, strict=True) for ref in refs - held]
         self._unreplicated = unreplicated
@@ -195,3 +179,96 @@ class _ReplicaMove:
             ]
             await asyncio.gather(*copies, return_exceptions=True)
         return sum(map(len, unreplicated.values()))
+
+
+class _ReplicaAddition:
+    def __init__(
+        self,
+        context: ClusterContext,
+        current: ClusterConfig,
+        updated: ClusterConfig,
+        node: NodeConfig,
+        replicas: list[NodeConfig],
+    ) -> None:
+        self._context, self._config, self._updated, self._node, self._replicas = (
+            context,
+            current,
+            updated,
+            node,
+            replicas,
+        )
+        self._spreaders = {each: _BlobSpreader(context, each, compute_majority(len(replicas)) - 1) for each in replicas}
+
+    async def find_problem(self) -> str | None:
+        """A write has then reached a majority of the current replicas, which intersects every majority of one more."""
+        context, config = self._context, self._config
+        addresses = [host.address for host in config.hosts]
+        revisions = await context.rpc.gather_replies(addresses, GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS)
+        if names := [host.name for host in config.hosts if revisions.get(host.address, 0) < config.revision]:
+            return f"these hosts do not answer with revision {config.revision} of the configuration: {', '.join(names)}"
+        if not await confirm_upgrade(context):
+            return "some host runs an earlier tdopf release"
+        statuses = await context.get_node_statuses(self._replicas)
+        if names := [name for name, status in statuses.items() if not (status and status.is_ready)]:
+            return f"these replicas are not ready: {', '.join(names)}"
+        for replica, spreader in self._spreaders.items():
+            if problem := await spreader.find_problem([each for each in self._replicas if each != replica]):
+                return problem
+        if self._node.role is Role.STORAGE and await synchronize_marks(config, context.rpc):
+            return "no majority of some storage group has stored every mark"
+        return await _find_target_problem(context, self._updated, self._node)
+
+
+class _ReplicaMove:
+    def __init__(
+        self,
+        context: ClusterContext,
+        current: ClusterConfig,
+        updated: ClusterConfig,
+        node: NodeConfig,
+        replicas: list[NodeConfig],
+    ) -> None:
+        self._context, self._config, self._node, self._replicas = context, current, node, replicas
+        self._successor = updated.get_node(node.name)
+        self._updated = updated
+        self._majority = compute_majority(len(replicas))
+        self._spreader = _BlobSpreader(context, node, self._majority)
+
+    async def find_problem(self, *, needs_target: bool) -> str | None:
+        running_names, ready_names = await self._probe_replicas()
+        others = [node for node in self._replicas if node != self._node]
+        ready = [node for node in others if node.name in ready_names]
+        if len(ready) < self._majority:
+            names = ", ".join(node.name for node in others if node not in ready)
+            return f"its data must remain on {self._majority} other replicas, and these are not ready: {names}"
+        if self._node.name not in running_names:
+            return None
+        if self._node.role is Role.ETCD and (problem := await self._find_unfinished_move()):
+            return problem
+        needs_target &= self._successor.host != self._node.host
+        if needs_target and (problem := await _find_target_problem(self._context, self._updated, self._successor)):
+            return problem
+        return await self._spreader.find_problem(ready)
+
+    async def _find_unfinished_move(self) -> str | None:
+        """A successor joins only after each earlier one, so until then a further move would only take away a vote."""
+        if not await self._context.etcd.is_member_serving(self._node.address, timeout=PROBE_TIMEOUT_SECONDS):
+            return None
+        try:
+            # A member has no name until its first start.
+            started = [member for member in await list_members(self._context.etcd) if member.get("name")]
+        except EtcdError as error:
+            return f"the etcd members cannot be listed: {error}"
+        names = [node.name for node in self._replicas if node != self._node and not find_voter_id(started, node)]
+        return f"{', '.join(names)} has not joined etcd since its own move" if names else None
+
+    async def _probe_replicas(self) -> tuple[set[str], set[str]]:
+        """Return the names of the replicas that answer, and of those that have caught up."""
+        if self._node.role is Role.STORAGE:
+            statuses = await self._context.get_node_statuses(self._replicas)
+            running = {name: status for name, status in statuses.items() if status}
+            return set(running), {name for name, status in running.items() if status.is_ready}
+        probes = (await survey_members(self._config, self._context.rpc)).probes
+        serving_names = {name for name, probe in probes.items() if probe.activity.is_serving}
+        # Without a quorum, the move declares the member's disk lost, and the recovery compares the remaining logs.
+        return set(probes), serving_names or {name for name, probe in probes.items() if _has_log(probe.disk)}
