@@ -130,6 +130,27 @@ def apply_config(data_directory: Path, as_json: bool) -> None:
     _print_distribution(_run_change(data_directory, operations.apply_edited_config), as_json)
 
 
+@click.command("renew-certificates")
+@data_directory_option
+@json_option
+def renew_certificates(data_directory: Path, as_json: bool) -> None:
+    """Make every host's certificate valid for another ten years, while serving.
+
+    It needs secrets/ca.key. A host's own secrets/https.pem is not renewed: replace that file, and its gateway loads it.
+    """
+    from tdopf.cluster.supervisor import operations
+
+    renewal = _run_change(data_directory, operations.renew_certificates)
+    if as_json:
+        print_json(renewal)
+        return
+    click.echo("The certificates were renewed. Save each host's secrets/ again.")
+    if renewal.has_new_authority:
+        click.echo(f"Give the clients the new {data_directory / 'secrets' / 'ca.pem'} before their copy expires.")
+    for name, path in renewal.secrets_directories.items():
+        click.echo(f"Host {name} was not reached: copy the files in {path} to its secrets/, and restart `tdopf node`.")
+
+
 def _run_change(data_directory: Path, operation: Callable[["ClusterContext"], Awaitable[T]]) -> T:
     from tdopf.cluster.supervisor.local_cluster import run_with_context
 
@@ -155,4 +176,4 @@ def _print_distribution(unreached_hosts: list[str], as_json: bool) -> None:
         click.echo("Every host has the new configuration.")
 
 
-DEPLOYMENT_COMMANDS = [initialize_cluster, add_host, remove_host, move_node, apply_config]
+DEPLOYMENT_COMMANDS = [initialize_cluster, add_host, remove_host, move_node, apply_config, renew_certificates]

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.config.machines import MachineStore
 from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.cluster.config.tls import ReloadingContext, TlsFiles
 from tdopf.filesystem.durability import write_durably
 from tdopf.model.errors import InputError
 
@@ -54,6 +55,7 @@ class ClusterDirectory:
         self.common_format_version_path = self.path / "common-format-version"
         self.token_replacement_path = self.path / "token-replacement-pending"
         self.pending_group_path = self.path / "pending-storage-group"  # Its number, until its addition has finished.
+        self.pending_authority_path = self.path / "pending-authority"  # Until etcd runs with the renewed ca.pem.
         self.lock_path = self.path / "supervisor.lock"
         self.nodes_directory = self.path / "nodes"
         self.log_directory = self.path / "logs"
@@ -212,15 +214,26 @@ class ClusterDirectory:
 
         Every holder of such a certificate is a cluster member with equal rights, so host names are not compared.
         """
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
+        context = ReloadingContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_2  # etcd 3.4 does not offer TLS 1.3.
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(self.authority_certificate_path)
-        context.load_cert_chain(self.certificate_path, self.key_path)
+        context.follow_files(lambda: TlsFiles(self.certificate_path, self.key_path, self.authority_certificate_path))
         if server_side:
             context.minimum_version = ssl.TLSVersion.TLSv1_3
             context.num_tickets = 0
+        return context
+
+    def create_https_context(self) -> ssl.SSLContext:
+        """Return a gateway's context, with the operator's certificate if one is installed."""
+
+        def get_files() -> TlsFiles:
+            if self.https_certificate_path.exists():
+                return TlsFiles(self.https_certificate_path, self.https_key_path)
+            return TlsFiles(self.certificate_path, self.key_path)
+
+        context = ReloadingContext(ssl.PROTOCOL_TLS_SERVER)
+        context.follow_files(get_files)
         return context
 
 

@@ -63,7 +63,7 @@ def _add_node(config: ClusterConfig, role: Role, host_name: str) -> ClusterConfi
 
 
 def _choose_host(config: ClusterConfig, nodes: list[NodeConfig]) -> str:
-    """Return a host without one of ``nodes``. It has the fewest others of their role and, if possible, an etcd member."""
+    """Return a host without one of ``nodes``. It has the fewest of their role and, if possible, an etcd member."""
     names = [host.name for host in config.hosts if all(node.host != host.name for node in nodes)]
     role_hosts, member_hosts = ([node.host for node in config.get_nodes(role)] for role in (nodes[0].role, Role.ETCD))
     return min(names, key=lambda name: (role_hosts.count(name), name not in member_hosts))

@@ -131,15 +131,8 @@ class NodeContext(ClusterContext):
         ).serve()
 
     def create_https_context(self) -> ssl.SSLContext | None:
-        """Return a gateway's TLS context, with the operator's certificate if one is installed; None on loopback."""
-        if not self.config.uses_https(self.node):
-            return None
-        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        if self.directory.https_certificate_path.exists():
-            context.load_cert_chain(self.directory.https_certificate_path, self.directory.https_key_path)
-        else:
-            context.load_cert_chain(self.directory.certificate_path, self.directory.key_path)
-        return context
+        """Return a gateway's TLS context; None on loopback."""
+        return self.directory.create_https_context() if self.config.uses_https(self.node) else None
 
     def _admits_legacy_call(self, method: Method[Any, Any], superseding_version: int) -> bool:
         """An earlier release's backup would omit, and its garbage collection delete, what only upgraded hosts store."""

@@ -1,4 +1,4 @@
-"""The status call that every node with an RPC port answers."""
+"""The status call that every node with an RPC port answers, and that of a host's certificates."""
 
 from types import NoneType
 from typing import Any
@@ -20,3 +20,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 GET_STATUS = Method("node.get_status", NoneType, NodeStatus)
+# Returns the Unix time at which each of the host's certificates expires, by its file name.
+GET_CERTIFICATE_EXPIRY = Method("supervisor.get_certificate_expiry", NoneType, dict[str, float])

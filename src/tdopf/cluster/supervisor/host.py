@@ -6,11 +6,13 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
+from tdopf.cluster.config.certificates import read_expiry_times
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
@@ -20,6 +22,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
+from tdopf.cluster.runtime.status import GET_CERTIFICATE_EXPIRY
 from tdopf.cluster.runtime.token_replacement import (
     GET_TOKEN_REPLACEMENT,
     MIN_OBSOLETE_AGE_SECONDS,
@@ -150,7 +153,9 @@ class Supervisor:
             messages.CHECK_MOVE_TARGET: self._check_move_target,
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
             messages.GET_CERTIFICATE: lambda _: self._directory.certificate_path.read_bytes(),
-            messages.SET_CERTIFICATE: self._set_certificate,
+            messages.SET_CERTIFICATE: partial(self._write_certificate, self._directory.certificate_path),
+            messages.SET_AUTHORITY: partial(self._write_certificate, self._directory.authority_certificate_path),
+            GET_CERTIFICATE_EXPIRY: lambda _: read_expiry_times(self._directory),
             GET_TOKEN_REPLACEMENT: lambda _: self._directory.has_token_replacement_record(),
             SET_TOKEN_REPLACEMENT: self._set_token_replacement,
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
@@ -197,14 +202,9 @@ class Supervisor:
                 if is_obsolete and record_time == self._token_record_time:
                     await self._set_token_replacement(False)
 
-    async def _set_certificate(self, pem: bytes) -> None:
-        """Restart the gateways, which read the file once. etcd reads it for each connection."""
+    def _write_certificate(self, path: Path, pem: bytes) -> None:
         with self._directory.release_config_space():
-            write_durably(self._directory.certificate_path, pem)
-        async with self._reconcile_lock:
-            self._reconciled = None
-            await cancel_tasks([self._tasks.pop(node) for node in list(self._tasks) if node.role is Role.GATEWAY])
-        await self._reconcile_nodes()
+            write_durably(path, pem)
 
     async def _check_move_target(self, node: NodeConfig) -> None:
         """Raise unless this host can store a new configuration, and start the replica ``node`` without data."""

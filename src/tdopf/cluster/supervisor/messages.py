@@ -89,6 +89,7 @@ GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
 GET_CERTIFICATE = Method("supervisor.get_certificate", NoneType, bytes)  # The host's host.pem.
 SET_CERTIFICATE = Method("supervisor.set_certificate", bytes, NoneType)  # It must be for the same key.
+SET_AUTHORITY = Method("supervisor.set_authority", bytes, NoneType)  # The host's ca.pem, likewise.
 LISTEN_AT = Method("supervisor.listen_at", Address, NoneType)  # Takes a further address of the host.
 CHECK_MOVE_TARGET = Method("supervisor.check_move_target", NodeConfig, NoneType)
 REQUEST_VOTE = Method("supervisor.request_vote", VoteRequest, Vote)

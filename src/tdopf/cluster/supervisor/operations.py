@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
@@ -16,7 +17,7 @@ from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest
 from tdopf.cluster.collection.collector import mirror_manifests
 from tdopf.cluster.config import layout
-from tdopf.cluster.config.certificates import require_authority
+from tdopf.cluster.config.certificates import renew_own_certificates, require_authority
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.provisioning import get_host_directory, provision_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
@@ -42,7 +43,7 @@ from tdopf.cluster.supervisor.config_exchange import (
     validate_successor,
 )
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid
-from tdopf.cluster.supervisor.host_certificates import update_host_certificates
+from tdopf.cluster.supervisor.host_certificates import renew_host_certificates, update_host_certificates
 from tdopf.cluster.supervisor.messages import (
     GET_CONFIG_REVISION,
     GET_FILE_TOKENS,
@@ -66,6 +67,11 @@ _TRUST_TIMEOUT_SECONDS = 5.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
 _STORAGE_TIMEOUT_SECONDS = 30.0
+
+
+class Renewal(Struct, frozen=True):
+    has_new_authority: bool  # The clients need the new ca.pem before their own expires.
+    secrets_directories: dict[str, str]  # The files to copy to each host that was not reached, by its name.
 
 
 async def stop_node(context: ClusterContext, node_name: str) -> None:
@@ -170,6 +176,25 @@ async def apply_edited_config(context: ClusterContext) -> list[str]:
     await validate_successor(current, replace(rebase_edit(directory, edited, current), revision=current.revision + 1))
     await update_host_certificates(context, current, edited)
     return await update_config(context, lambda config: rebase_edit(directory, edited, config))
+
+
+async def renew_certificates(context: ClusterContext) -> Renewal:
+    """etcd reads the authority's certificate only at its start, so a new one restarts its members, one at a time."""
+    directory = context.directory
+    require_authority(directory)
+    if renew_own_certificates(directory):
+        write_durably(directory.pending_authority_path)
+    await pull_config(context)
+    paths = await renew_host_certificates(context)
+    if has_new_authority := directory.pending_authority_path.exists():
+        members = context.config.get_nodes(Role.ETCD)
+        statuses = await context.get_node_statuses(members)
+        for member in [each for each in members if each.host not in paths and statuses[each.name]]:
+            await stop_node(context, member.name)
+            await start_node(context, member.name)
+            await wait_until_ready(context, [member])
+        remove_durably(directory.pending_authority_path)
+    return Renewal(has_new_authority, {name: str(path) for name, path in paths.items()})
 
 
 async def add_host(
