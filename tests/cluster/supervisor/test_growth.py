@@ -8,16 +8,18 @@ import pytest
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.growth_plan import plan_replica_step
-from tdopf.cluster.config.schema import Role
+from tdopf.cluster.config.schema import Address, Role
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery_plan import MemberDisk, RecoveryBlockedError, plan_recovery
 from tdopf.cluster.etcd.wal import LogPosition
-from tdopf.cluster.storage.messages import StorageError
+from tdopf.cluster.storage.group_call import GroupCall
+from tdopf.cluster.storage.messages import LocateReply, StorageError
 from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.growth import set_host_address, set_replica_count
 from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.cluster.supervisor.operations import add_host
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
+from tdopf.cluster.transport.method import UnavailableError
 from tdopf.model.errors import InputError
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from testbed.deployment import RunningDeployment, create_loopback_host, start_deployment
@@ -116,3 +118,14 @@ def test_recovery_before_the_new_member_has_a_vote_loses_no_write_to_an_old_disk
         with suppress(RecoveryBlockedError):
             started = plan_recovery(disks | {"new": MemberDisk(None)})
             assert all(set(quorum) & set(names[:holder_count]) for quorum in itertools.combinations(started, majority))
+
+
+async def test_client_of_an_earlier_revision_needs_a_majority_of_the_enlarged_group():
+    replicas, loop = tuple(Address("127.0.0.1", port) for port in range(1, 5)), asyncio.get_running_loop()
+    calls, queries = ({address: loop.create_future() for address in replicas[:3]} for _ in range(2))
+    for address in replicas[:2]:
+        calls[address].set_result(None)
+        queries[address].set_result(LocateReply([], 1, 2, replicas))
+    calls[replicas[2]].set_exception(UnavailableError("no reply"))
+    with pytest.raises(StorageError, match="fewer than 3"):
+        await GroupCall(1, calls, queries).gather_majority()

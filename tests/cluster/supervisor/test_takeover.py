@@ -20,7 +20,7 @@ async def publish_results(context):
     grid = GridDriver(context)
     await grid.register_model()
     await grid.elect_leader()
-    return (await publish_history(grid, range(2)))[1]
+    return (await publish_history(grid, range(2)))[-2]
 
 
 def test_copy_of_a_lone_host_serves_at_a_new_address_and_can_be_backed_up(tmp_path):

@@ -50,8 +50,7 @@ class GroupCall(Generic[Reply]):
 
     async def gather_majority(self) -> list[Reply]:
         """Return as soon as a majority has a valid reply. The other calls continue."""
-        majority = compute_majority(len(self.calls))
-        while len(replies := self.list_valid_replies()) < majority:
+        while len(replies := self.list_valid_replies()) < (majority := self._compute_majority()):
             if len(self._list_candidates()) < majority:
                 errors = [*filter(None, map(self._get_error, self.calls))]
                 if moved := [str(address) for address in self.calls if address not in self._list_current_replicas()]:
@@ -66,6 +65,9 @@ class GroupCall(Generic[Reply]):
             pending = [future for future in self.list_futures() if not future.done()]
             await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         return replies
+
+    def _compute_majority(self) -> int:
+        return compute_majority(max(len(self.calls), len(self._list_current_replicas())))
 
     def _get_views(self) -> dict[Address, LocateReply]:
         return {each: query.result() for each, query in self._queries.items() if query.done() and not query.exception()}

@@ -136,6 +136,8 @@ async def _inspect_grids(context: ClusterContext) -> tuple[dict[str, str | None]
         case = record.latest.case if record.latest else None
         try:
             await store.read_grid(record.id)
+            if await context.blobs.retain([record.model.manifest]):
+                losses.append(f"this host lacks the model of grid {record.name}: run `tdopf grid add` again")
             if case and await context.blobs.retain([ref for ref in (case.result, case.tables) if ref]):
                 await store.update_grid(record.id, _drop_latest_result)
                 losses.append(f"this host lacks the result for {case.case_id} of grid {record.name}")
