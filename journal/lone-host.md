@@ -28,6 +28,7 @@ A resume needs a majority of hosts to answer, so a lone host needs another confi
 
 **Cost.** Clients need a new `ca.pem`, unless the gateway has its own `https.pem`. Hosts that had only workers must be added again.
 
-TAKEOVER
+In network namespaces on a saturated machine, the last of five hosts served at a new address 15 s after the command began, with the newest result, and
+published a forecast of four feeders 2 s later. That was one run. The command copies no blob, so only the number of grids adds to its time.
 
 **Tests.** `tests/cluster/supervisor/test_takeover.py`, and `test_directory_from_before_a_move_is_resumed_at_any_addresses`.

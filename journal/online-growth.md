@@ -17,6 +17,12 @@ continues it. Each step is an ordinary change with the ordinary checks, and [etc
 Even counts showed a gap in the recovery. With four configured members and three voters, it started three logs, of which an old disk and a lagging one are a
 quorum. It now needs two newest logs among them, or the operator.
 
-GROWTH
+One run in network namespaces, with a forecast of four feeders about every 1.5 s. All 35 were published, and no request failed.
+
+| Command | Duration, s | Slowest forecast, s |
+|---|---|---|
+| `set-address` | 15 | 1.0 |
+| `set-replicas 3`, from one machine | 14 | 0.8 |
+| `set-replicas 5` | 16 | 1.0 |
 
 **Tests.** `tests/cluster/supervisor/test_growth.py`.

@@ -83,7 +83,7 @@ def test_one_machine_becomes_three_hosts_and_can_then_be_lost(tmp_path, replica_
 
 
 def test_address_that_the_host_lacks_and_a_host_that_cannot_reach_it_are_refused(tmp_path):
-    with start_cluster(tmp_path, roles=[Role.STORAGE]) as cluster:
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
         config = cluster.config
         with pytest.raises(ClusterError, match=r"nothing was changed.* 192\.0\.2\.1:.*Cannot assign"):
             cluster.run(lambda context: set_host_address(context, "local", "192.0.2.1", moves_gateways=False))
@@ -120,12 +120,15 @@ def test_recovery_before_the_new_member_has_a_vote_loses_no_write_to_an_old_disk
             assert all(set(quorum) & set(names[:holder_count]) for quorum in itertools.combinations(started, majority))
 
 
-async def test_client_of_an_earlier_revision_needs_a_majority_of_the_enlarged_group():
-    replicas, loop = tuple(Address("127.0.0.1", port) for port in range(1, 5)), asyncio.get_running_loop()
-    calls, queries = ({address: loop.create_future() for address in replicas[:3]} for _ in range(2))
-    for address in replicas[:2]:
-        calls[address].set_result(None)
-        queries[address].set_result(LocateReply([], 1, 2, replicas))
-    calls[replicas[2]].set_exception(UnavailableError("no reply"))
-    with pytest.raises(StorageError, match="fewer than 3"):
+def test_client_of_an_earlier_revision_needs_a_majority_of_the_enlarged_group():
+    async def call_three_of_four_replicas():
+        replicas, loop = tuple(Address("127.0.0.1", port) for port in range(1, 5)), asyncio.get_running_loop()
+        calls, queries = ({address: loop.create_future() for address in replicas[:3]} for _ in range(2))
+        for address in replicas[:2]:
+            calls[address].set_result(None)
+            queries[address].set_result(LocateReply([], 1, 2, replicas))
+        calls[replicas[2]].set_exception(UnavailableError("no reply"))
         await GroupCall(1, calls, queries).gather_majority()
+
+    with pytest.raises(StorageError, match="fewer than 3"):
+        asyncio.run(call_three_of_four_replicas())

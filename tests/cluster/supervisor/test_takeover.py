@@ -54,7 +54,10 @@ def test_lone_host_reports_a_result_that_it_lacks_and_refuses_the_former_hosts(t
 
         report = take_over_cluster(survivor.path, stop_with_caller=True)
         assert report.latest_case_ids == {case.grid: None}
-        assert report.losses == [f"this host lacks the result for {case.case_id} of grid {case.grid}"]
+        assert report.losses == [
+            f"this host lacks the model of grid {case.grid}: run `tdopf grid add` again",
+            f"this host lacks the result for {case.case_id} of grid {case.grid}",
+        ]
         cluster.start_host("a")
         assert "CERTIFICATE" in wait_until(lambda: cluster.get_process_state("etcd-0").problem).upper()
         assert get_value(survivor) == b"saved"
