@@ -24,6 +24,7 @@ from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.security_status import SecurityStatus
+from tdopf.service.certificate_health import check_certificates
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.model_health import check_models
 from tdopf.service.views import convert_record
@@ -62,14 +63,15 @@ class HealthProbe:
 
     async def _read_health(self) -> ClusterHealth:
         configs = self._context.config.nodes
-        statuses, grid_health, supervisor_problems, gateway_problems, slow_hosts = await asyncio.gather(
+        statuses, grid_health, supervisor_problems, gateway_problems, slow_hosts, certificates = await asyncio.gather(
             self._context.get_node_statuses(configs),
             self._read_grids(),
             self._probe_supervisors(),
             self._probe_gateways(),
             read_slow_hosts(self._context),
+            check_certificates(self._context),
         )
-        grids, grid_problems, warnings = grid_health
+        (grids, grid_problems, warnings), (certificate_problems, certificate_warnings) = grid_health, certificates
         nodes = tuple(
             NodeHealth(
                 node.name,
@@ -85,6 +87,7 @@ class HealthProbe:
             *_find_node_problems(nodes),
             *supervisor_problems,
             *gateway_problems,
+            *certificate_problems,
             *(host.describe_fault() for host in slow_hosts),
             *_find_unwritable_groups(self._context.config, nodes),
             *CLUSTER_CLOCK.find_problems(),
@@ -92,7 +95,7 @@ class HealthProbe:
             *build_problems,
         )
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
-        warnings += [*build_warnings, *_find_shared_hosts(self._context.config)]
+        warnings += [*build_warnings, *certificate_warnings, *_find_shared_hosts(self._context.config)]
         slow_resources = {
             host.name: tuple(sorted({each.resource for each in slow_hosts if each.name == host.name}))
             for host in self._context.config.hosts
