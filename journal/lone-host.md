@@ -9,7 +9,7 @@
 |---|---|
 | Keep the empty voters, and force a new cluster only where their addresses are gone | Two mechanisms for one case |
 | Copy every key into a new etcd | Revisions change, and they are the leaders' epochs |
-| `--force-new-cluster` for every accepted loss | Chosen. It replaced the choice of empty voters, its RPC method and the recovery's second phase. The lost members' identities are removed, so their logs cannot vote if they return |
+| `--force-new-cluster` for every accepted loss | Chosen. It replaced the choice of empty voters and the recovery's second phase. The lost members' identities are removed, so their logs cannot vote if they return |
 
 That option alone discards the entries after the log's recorded commit index. etcd writes that index only with the next entry, so the last
 acknowledged write is among them. The supervisor therefore first appends a record that commits the whole log. The forced start runs without

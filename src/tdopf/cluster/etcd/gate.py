@@ -16,7 +16,7 @@ from math import inf
 from tdopf.cluster.config.machines import UNTAGGED
 from tdopf.cluster.etcd.isolated import remove_other_members
 from tdopf.cluster.etcd.member import EtcdMember
-from tdopf.cluster.etcd.membership import fetch_peer_urls, get_peer_urls
+from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls, parse_voter_url
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, Survey, recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
@@ -91,6 +91,10 @@ class EtcdGate:
             raise RefusedError(f"the log of {request.member_name} has no committed entry {first_index}")
         return digests
 
+    async def list_voter_urls(self) -> list[str]:
+        members = await fetch_replayed_members(self._member.peers, [self._member.config], self._member.timeout_factor)
+        return [parse_voter_url(member).url for member in members if not member.get("isLearner")]
+
     def hold_token(self, request: HoldRequest) -> str:
         if self._state.pid is None or not self._member.evidence.exists:
             raise RefusedError(f"{request.member_name} does not run, or has not caught up")
@@ -120,20 +124,24 @@ class EtcdGate:
             raise RefusedError(f"recovery {request.recovery_id} of {request.member_name} has been superseded")
         self._lease_renewal_time = time.monotonic()
 
-    async def start_member(self, request: GateRequest) -> None:
+    async def start_member(self, request: GateRequest, is_alone: bool = False) -> None:
         async with self._lock:
             self.confirm_stop(request)
             self._recovery_id = None
             await self._activity.cancel_all()
-            self._activity.start(self._keep_running(request.mode))
+            self._activity.start(self._keep_running(request.mode, is_alone=is_alone))
 
-    async def _keep_running(self, permitted_mode: StartMode | None = None, delay: float = 0.0) -> None:
+    async def _keep_running(
+        self, permitted_mode: StartMode | None = None, delay: float = 0.0, is_alone: bool = False
+    ) -> None:
         await asyncio.sleep(delay)
         backoff = RestartBackoff()
         while not self._is_closed:
             try:
                 self._is_permitted = permitted_mode is not None
-                exit_status = await (self._run_voter(permitted_mode) if permitted_mode else self._run_unprompted())
+                exit_status = await (
+                    self._run_voter(permitted_mode, is_alone) if permitted_mode else self._run_unprompted()
+                )
                 self._has_failed, self._has_run = exit_status >= 0, True
                 self._state.record_exit(exit_status)
             except EtcdError as error:
@@ -206,7 +214,7 @@ class EtcdGate:
         if is_idle and has_lease_expired and survey.find_coordinator() == self._member.config.name:
             self._recovery = asyncio.create_task(recover_members())
 
-    async def _run_voter(self, mode: StartMode) -> int:
+    async def _run_voter(self, mode: StartMode, is_alone: bool = False) -> int:
         member, config = self._member, self._context.config
         if mode is StartMode.EMPTY or (mode is StartMode.RESUME and not list_segments(member.data_directory)):
             try:
@@ -219,7 +227,7 @@ class EtcdGate:
             binary = await member.find_binary_for_join()
         else:
             peer_urls, binary = get_peer_urls(config), await member.find_binary()
-        if mode is StartMode.ALONE:
+        if is_alone:
             self._voter_deadline = inf
             await remove_other_members(self._context.directory, binary, member.client, member.config)
             self._voter_deadline = time.monotonic() + _VOTER_TIMEOUT_SECONDS

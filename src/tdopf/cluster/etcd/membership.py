@@ -179,7 +179,7 @@ async def _record_revision(etcd: EtcdClient, config: ClusterConfig) -> Compare:
     return Compare.value(put.key, put.value)
 
 
-async def _fetch_replayed_members(etcd: EtcdClient, sources: list[NodeConfig], timeout_factor: int) -> list[Json]:
+async def fetch_replayed_members(etcd: EtcdClient, sources: list[NodeConfig], timeout_factor: int) -> list[Json]:
     """Return the members, as known to one of the restarted ``sources``, which need no quorum."""
     attempts = [partial(etcd.endpoints.list_peers, get_peer_url(source)) for source in sources]
     previous, peers = None, None
@@ -196,7 +196,7 @@ async def fetch_peer_urls(
     etcd: EtcdClient, voter: NodeConfig, peers: list[NodeConfig], timeout_factor: int
 ) -> dict[str, str]:
     """Return the ``initial-cluster`` of ``voter``, which must have a vote in the log of one of its ``peers``."""
-    members = await _fetch_replayed_members(etcd, peers, timeout_factor)
+    members = await fetch_replayed_members(etcd, peers, timeout_factor)
     if find_voter_id(members, voter) is None:
         raise EtcdError(f"the surviving etcd members know no voter at {get_peer_url(voter)}")
     return name_peer_urls(members, voter)

@@ -17,7 +17,7 @@ from types import NoneType
 import msgspec
 
 from tdopf.cluster.config.machines import MachineView, select_retired
-from tdopf.cluster.config.schema import Address, ClusterConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig, Role, compute_majority
 from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import Get, KeyValue
 from tdopf.cluster.etcd.recovery_plan import (
@@ -73,6 +73,8 @@ PROBE_MEMBER = Method("gate.probe_member", GateRequest, MemberProbe)
 STOP_MEMBER = Method("gate.stop_member", GateRequest, MemberDisk)
 CONFIRM_STOP = Method("gate.confirm_stop", GateRequest, NoneType)
 START_MEMBER = Method("gate.start_member", GateRequest, NoneType)
+START_ALONE = Method("gate.start_alone", GateRequest, NoneType)  # As the only voter. The others then join it.
+LIST_VOTER_URLS = Method("gate.list_voter_urls", GateRequest, list[str])  # Only protocol version 2 calls it.
 READ_REPLICA = Method("gate.read_replica", ReplicaRequest, list[list[KeyValue]])
 READ_ENTRY_DIGESTS = Method("gate.read_entry_digests", EntryRequest, list[EntryDigest])
 
@@ -154,7 +156,8 @@ async def _restart_members(
     # This shows that all members were stopped at one instant, and that no earlier recovery can still start one.
     await call_gates(CONFIRM_STOP, stops)
     logger.info("starting etcd", extra={"disks": disks, "plan": plan, "assurance": assurance.name})
-    await call_gates(START_MEMBER, [GateRequest(name, recovery_id, mode) for name, mode in plan.items()])
+    method = START_ALONE if len(plan) < compute_majority(member_count) else START_MEMBER
+    await call_gates(method, [GateRequest(name, recovery_id, mode) for name, mode in plan.items()])
 
 
 async def fetch_entry_digests(

@@ -16,7 +16,6 @@ class StartMode(StrEnum):
     RESUME = "resume"  # On the member's own directory.
     EMPTY = "empty"  # With its identity and no log: it can vote for a member that has one, but cannot campaign.
     BOOTSTRAP = "bootstrap"  # As a founder of a new cluster.
-    ALONE = "alone"  # On its own directory, as the only voter. The others then join it.
 
 
 class Assurance(IntEnum):
@@ -80,7 +79,7 @@ def plan_recovery(
 
     ``absent_count`` further members are unreachable, and may be running. Exactly a majority starts, with the newest
     logs, so an election needs the vote of a member that holds every acknowledged write. More start only if all of them
-    have the newest log.
+    have the newest log. After an accepted loss, one member starts, and must become the only voter.
     """
     member_count = len(disks) + absent_count
     majority = compute_majority(member_count)
@@ -193,7 +192,7 @@ def _plan_without_majority_of_logs(
     if absent_count or len(lost) >= majority or any(disks[name].has_foreign_voter for name in survivors):
         if assurance < Assurance.LOSS_IS_ACCEPTED:
             raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
-        return {max(survivors, key=lambda name: disks[name].log_position or EMPTY_LOG_POSITION): StartMode.ALONE}
+        return {max(survivors, key=lambda name: disks[name].log_position or EMPTY_LOG_POSITION): StartMode.RESUME}
     # An unfinished rejoin may have ended a member's vote. If the choice yields no quorum, the next recovery differs.
     candidates = random.sample(lost, len(lost)) + random.sample(rejoining, len(rejoining))
     empty = candidates[: majority - len(survivors)]

@@ -52,6 +52,8 @@ class EtcdMembers:
             recovery.CONFIRM_STOP: lambda request: self._get_member(request).gate.confirm_stop(request),
             recovery.START_MEMBER: lambda request: self._get_member(request).gate.start_member(request),
             recovery.READ_ENTRY_DIGESTS: lambda request: self._get_member(request).gate.read_entry_digests(request),
+            recovery.START_ALONE: lambda request: self._get_member(request).gate.start_member(request, is_alone=True),
+            recovery.LIST_VOTER_URLS: lambda request: self._get_member(request).gate.list_voter_urls(),
             recovery.READ_REPLICA: lambda request: self._get_member(request).reader.read_ranges(request.ranges),
             HOLD_TOKEN: lambda request: self._get_member(request).gate.hold_token(request),
             REDEEM_TOKEN: lambda request: self._get_member(request).gate.redeem_token(request),
