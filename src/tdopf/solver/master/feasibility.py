@@ -93,10 +93,12 @@ def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
     # The amounts follow from the multipliers, which lag behind a gross violation until a full step is taken.
     unexplained_penalty = certificate.master_penalty - certificate.balance_penalty - certificate.limit_penalty
     amount_error = certificate.gap + certificate.error + float(certificate.feeder_penalties.sum())
-    is_in_transmission = certificate.master_penalty > certificate.feeder_penalties.sum()
+    # A surplus is searched for several times, so accurate amounts would cost it a third more iterations.
+    is_surplus = certificate.loss_gain > options.significant_error_fraction * certificate.penalty
+    is_shortage = certificate.master_penalty > certificate.feeder_penalties.sum() and not is_surplus
     return (
         amount_error <= options.amount_tolerance * certificate.penalty
-        and (not is_in_transmission or certificate.is_accurate(options.network_amount_tolerance))
+        and (not is_shortage or certificate.is_accurate(options.network_amount_tolerance))
         and certificate.is_accurate(options.significant_error_fraction)
         and unexplained_penalty < options.significant_error_fraction * certificate.penalty
         and compute_max_norm(mismatch[np.isin(bus_index, bus_index[is_violated])]) <= options.feasibility_tolerance
