@@ -79,7 +79,7 @@ def _prepare_grid(directory: Path, feeder_count: int, seed: int, options: argpar
 def _solve_scenarios(directory: Path, seed: int, options: argparse.Namespace) -> Iterator[Sample]:
     grid, series = read_grid_directory(directory, process_count=options.processes), ForecastSeries(directory)
     with LocalSolver(grid, options.processes) as solver:
-        driver = LocalDriver(solver)
+        driver = LocalDriver(solver, is_screened=False)
         outcome = driver.solve_forecast(series.encode_forecast(0), series.format_time(0))
         if outcome.reason:
             yield Sample(len(grid.feeders), seed, "own", 0, math.inf, outcome.elapsed_seconds, outcome.reason)
