@@ -149,8 +149,15 @@ def plan_setpoints(state: LaneState, settings: LaneSettings, lane: int, may_swit
 
 
 @compile_inline
-def _has_free_site(cases: LaneCases, controls: LaneControls, lane: int) -> bool:
-    """Return whether an energised site holds its voltage within its limits."""
+def _is_stable(cases: LaneCases, controls: LaneControls, lane: int) -> bool:
+    """Return whether dQ/dV of the limited sites has positive pivots, and an energised site holds its voltage.
+
+    After a negative pivot there is usually another solution. Without a site within its limits, the tolerances can be
+    all that prevents a collapse.
+    """
+    for index in range(controls.limited_count[lane]):
+        if not controls.factors.inverse_pivots[lane, index] > 0:
+            return False
     for site in range(controls.side.shape[1]):
         is_holding = controls.side[lane, site] == 0 and controls.return_count[lane, site] != NEVER_RETURNS
         if is_holding and cases.limits[lane, 0, site] <= controls.demand[site] <= cases.limits[lane, 1, site]:
@@ -176,8 +183,7 @@ def update_controls(state: LaneState, settings: LaneSettings) -> None:
         if not mismatch < settings.divergence_mismatch_pu:
             cases.status[lane] = FAILED
         elif error < settings.mismatch_tolerance_pu and not _switch_modes(state, settings, lane, True):
-            # Without a free site, the tolerances can be all that prevents a collapse. Newton's method decides.
-            cases.status[lane] = CONVERGED if _has_free_site(cases, controls, lane) else FAILED
+            cases.status[lane] = CONVERGED if _is_stable(cases, controls, lane) else FAILED
         elif cases.iteration_count[lane] >= _STEP_LIMIT:
             cases.status[lane] = FAILED
         else:

@@ -22,7 +22,7 @@ _STRICT_TOLERANCE_PU = 2e-6  # Just above the mismatch of a solved power flow.
 _SLOPE_STEP_MIN_PU = 1e-9  # Of the central difference of a voltage-dependent limit.
 # Beyond the point of collapse, the steps oscillate or the modes cycle. See journal/fast-screening.md.
 _STALLED_STEP_LIMIT = 6  # Steps that do not halve the least mismatch since the last change of modes.
-_MODE_VISIT_LIMIT = 3
+_REPETITION_LIMIT = 3  # Visits of one set of modes, or returns of one bus to its setpoint.
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,7 +144,7 @@ class _VoltageControls:
 
     @property
     def is_cycling(self) -> bool:
-        return max(self._visit_counts.values()) > _MODE_VISIT_LIMIT
+        return max(*self._visit_counts.values(), self._return_count.max(initial=0)) > _REPETITION_LIMIT
 
     def update_limits(self, voltage: FloatArray) -> None:
         if compute_limits := self._case.compute_limits:
