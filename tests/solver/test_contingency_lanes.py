@@ -11,12 +11,13 @@ import pytest
 from tdopf.formats.codec import encode_value
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.model.contingency import OperatingPoint, list_outage_indices
-from tdopf.model.screening import ScreeningQuery, merge_findings
+from tdopf.model.screening import OutageStates, ScreeningQuery, merge_findings
 from tdopf.solver.contingency import findings as findings_module
 from tdopf.solver.contingency import lane_solver, lane_state
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission_only import solve_transmission
+from tdopf.verification.outages.states import OutageVerifier
 from tdopf.verification.transmission import compute_branch_flows
 from tests.solver.test_contingencies import EXACT_LIMITS, build_case
 from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
@@ -72,19 +73,22 @@ VARIANTS = NETWORK_VARIANTS | {
 
 
 @pytest.mark.parametrize("variant", VARIANTS)
-def test_lanes_solve_every_model_feature_as_newton_does(variant, monkeypatch):
+def test_lanes_solve_every_model_feature(variant, monkeypatch):
     point = solve_point(VARIANTS[variant](create_network()))
     states, findings, counts = solve_states(point, **EXACT_LIMITS)
+    assert counts["fallbacks"] <= (~findings.outages.is_converged).sum() + len(states) // 10
+    check = OutageVerifier(point).start_check(ScreeningQuery(findings.outages.outage))
+    check.check_states(OutageStates(np.array(list(states)), np.array(list(states.values()))))
+    assert check.get_result().errors_pu.max() < 1e-7
     monkeypatch.setattr(lane_solver.LaneSolver, "solve_cases", lambda *_: iter(()))
     expected_states, expected, _ = solve_states(point, **EXACT_LIMITS)
-    assert len(expected_states) >= 0.85 * len(states)  # Newton's modes can cycle where a converter's range closes.
-    for outage, state in expected_states.items():
-        assert abs(states[outage]) == pytest.approx(abs(state), abs=1e-6), outage
-    assert findings.flows.power_mva[np.isin(findings.flows.outage, list(expected_states))] == pytest.approx(
-        expected.flows.power_mva, abs=1e-3
-    )
-    assert findings.shortages.required_mw == pytest.approx(expected.shortages.required_mw, abs=1e-3)
-    assert counts["fallbacks"] <= (~findings.outages.is_converged).sum() + len(states) // 10
+    assert states.keys() >= expected_states.keys()
+    if variant != "voltage_dependent_limits":  # Where a converter's range closes, an outage has two solutions.
+        assert states.keys() == expected_states.keys()
+        for outage, state in expected_states.items():
+            assert abs(states[outage]) == pytest.approx(abs(state), abs=1e-6), outage
+        assert findings.flows.power_mva == pytest.approx(expected.flows.power_mva, abs=1e-3)
+        assert findings.shortages.required_mw == pytest.approx(expected.shortages.required_mw, abs=1e-3)
 
 
 def test_findings_and_states_do_not_depend_on_the_shards(monkeypatch):
