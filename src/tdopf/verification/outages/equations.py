@@ -52,7 +52,41 @@ class Thresholds(NamedTuple):
 
 
 @_compile_kernel
-def evaluate_state(
+def evaluate_states(
+    network: Network,
+    sources: Sources,
+    units: Units,
+    thresholds: Thresholds,
+    outages: IntegerArray,
+    voltage: ComplexArray,
+    is_energised: BoolArray,
+    is_running: BoolArray,
+    watched_pairs: IntegerArray,
+) -> tuple[FloatArray, IntegerArray, FloatArray]:
+    """Return ``errors_pu``, each state's count of ``limits``, and ``limits``, as ``StateFindings`` defines them.
+
+    ``watched_pairs`` is [pair, (outage, a branch or the count of branches plus a bus)].
+    """
+    errors, row_counts = np.empty((len(outages), len(ERROR_NAMES))), np.full(len(outages), 0)
+    is_watched = np.empty(len(network.ends) + len(network.island), np.bool_)
+    max_row_count = len(network.ends) + 2 * len(network.island) + network.island_count  # Of one state.
+    rows, end = np.empty((2 * max_row_count, 5)), 0
+    for index, outage in enumerate(outages):
+        is_watched[:] = False
+        for pair in range(len(watched_pairs)):
+            if watched_pairs[pair, 0] == outage:
+                is_watched[watched_pairs[pair, 1]] = True
+        if end + max_row_count > len(rows):
+            rows = np.concatenate((rows, rows))
+        state = voltage[index], is_energised[index], is_running[index], is_watched
+        row_count = _evaluate_state(network, sources, units, thresholds, outage, *state, rows[end:], errors[index])
+        row_counts[index] = row_count * (errors[index] <= ERROR_TOLERANCES_PU).all()
+        end += row_counts[index]
+    return errors, row_counts, rows[:end].copy()
+
+
+@_compile_kernel
+def _evaluate_state(
     network: Network,
     sources: Sources,
     units: Units,
@@ -63,12 +97,11 @@ def evaluate_state(
     is_running: BoolArray,
     is_watched: BoolArray,
     rows: FloatArray,
-) -> tuple[int, FloatArray]:
-    """Return the count of ``rows`` that it fills with the columns of ``StateFindings.limits``, and the errors.
-
-    ``is_watched`` marks the branches, then the buses, that are listed whatever their excess.
-    """
-    errors, demand, square = np.zeros(len(ERROR_NAMES)), np.zeros(len(voltage), np.complex128), np.empty(len(voltage))
+    errors: FloatArray,
+) -> int:
+    """Fill ``errors``, and return the count of ``rows`` that it fills."""
+    errors[:] = 0.0
+    demand, square = np.zeros(len(voltage), np.complex128), np.empty(len(voltage))
     wrong_count, lost_count = 0, 0
     for bus in range(len(voltage)):
         square[bus] = voltage[bus].real ** 2 + voltage[bus].imag ** 2
@@ -76,7 +109,7 @@ def evaluate_state(
         lost_count += network.in_service[bus] != is_energised[bus]
     if wrong_count:
         errors[_ENERGISED] = 1.0
-        return 0, errors
+        return 0
     row_count = _add_branch_currents(network, thresholds.overload, outage, voltage, square, is_watched, demand, rows)
     for bus in range(len(voltage)):
         own_mva = network.load_mva[bus] * is_energised[bus] + square[bus] * network.shunt_mva[bus]
@@ -116,7 +149,7 @@ def evaluate_state(
                 (GENERATION_MAX, scheduled + headroom) if slack > 0 else (GENERATION_MIN, scheduled - headroom)
             )
             row_count = _add_row(rows, row_count, kind, island, scheduled + slack, bound, scheduled)
-    return row_count, errors
+    return row_count
 
 
 @_compile_kernel

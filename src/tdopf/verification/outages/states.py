@@ -11,13 +11,12 @@ from tdopf.model.contingency import OperatingPoint
 from tdopf.model.result import Columns
 from tdopf.model.screening import OutageStates, ScreeningQuery
 from tdopf.model.security import OVERLOAD_THRESHOLD, SHORTAGE_THRESHOLD_MW, VOLTAGE_THRESHOLD_PU
-from tdopf.verification.outages.equations import ERROR_TOLERANCES_PU, FLOW, Network, Thresholds, evaluate_state
+from tdopf.verification.outages.equations import ERROR_TOLERANCES_PU, FLOW, Network, Thresholds, evaluate_states
 from tdopf.verification.outages.islands import find_survivors, search_network
 from tdopf.verification.outages.sources import MIN_HEADROOM_MW, list_sources, list_units
 
 _THRESHOLDS = Thresholds(OVERLOAD_THRESHOLD, VOLTAGE_THRESHOLD_PU, SHORTAGE_THRESHOLD_MW, MIN_HEADROOM_MW)
 _NO_OUTAGE = -1
-_COLUMN_COUNT = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,62 +76,36 @@ class OutageVerifier:
         self._forest = search_network(point.network)
         self._network = _build_network(point, self._forest.island, self._sources.bus)
         self._branch_count, self._bus_count = len(self._network.ends), len(self._network.island)
-        in_service, is_watched = (
-            self._network.in_service,
-            np.arange(self._branch_count + self._bus_count) < self._branch_count,
-        )
-        voltage = np.where(in_service, point.solution.voltage_pu * np.exp(1j * np.radians(point.solution.angle_deg)), 0)
-        rows, self.intact_errors_pu = self._evaluate_state(
-            _NO_OUTAGE, voltage, in_service, self._sources.in_service, is_watched
-        )
+        self._model = self._network, self._sources, self._units, _THRESHOLDS
+        self.intact_errors_pu = self._evaluate_intact_network()
+
+    def _evaluate_intact_network(self) -> FloatArray:
+        """Record the flows of the operating point itself, and return its errors."""
+        solution, in_service = self.point.solution, self._network.in_service
+        voltage = np.where(in_service, solution.voltage_pu * np.exp(1j * np.radians(solution.angle_deg)), 0)
+        pairs = np.column_stack([np.full(self._branch_count, _NO_OUTAGE), np.arange(self._branch_count)])
+        state = voltage[None], in_service[None], self._sources.in_service[None]
+        errors_pu, _, rows = evaluate_states(*self._model, np.array([_NO_OUTAGE]), *state, pairs)
         flows = rows[rows[:, 0] == FLOW]
         self._network.base_flow_mva[flows[:, 1].astype(int)] = flows[:, 2]
+        return errors_pu[0]
 
     def start_check(self, query: ScreeningQuery) -> "StateCheck":
         return StateCheck(self, query)
 
     def evaluate_states(self, states: OutageStates, watched_pairs: IntegerArray) -> StateFindings:
-        """``watched_pairs`` is [pair, (outage, branch or the count of branches plus a bus)], sorted by outage."""
-        outages = states.outage.astype(np.int64)
-        is_energised, is_running = find_survivors(self._forest, self._sources, self._network.in_service, outages)
-        starts, stops = (np.searchsorted(watched_pairs[:, 0], outages, side).tolist() for side in ("left", "right"))
-        errors_pu, limits = np.empty((len(outages), len(ERROR_TOLERANCES_PU))), [np.empty((0, _COLUMN_COUNT))]
-        for index, outage in enumerate(outages.tolist()):
-            is_watched = np.zeros(self._branch_count + self._bus_count, bool)
-            is_watched[watched_pairs[starts[index] : stops[index], 1]] = True
-            state = states.voltage_pu[index], is_energised[index], is_running[index]
-            rows, errors_pu[index] = self._evaluate_state(outage, *state, is_watched)
-            limits.append(rows if (errors_pu[index] <= ERROR_TOLERANCES_PU).all() else rows[:0])
-        losses = self._sum_losses(outages, is_energised, is_running)
-        limit_outage = outages.repeat([len(rows) for rows in limits[1:]])
-        return StateFindings((self.point_digest,), outages, errors_pu, losses, limit_outage, np.concatenate(limits))
+        outages, voltage = states.outage.astype(np.int64), np.ascontiguousarray(states.voltage_pu, complex)
+        survivors = find_survivors(self._forest, self._sources, self._network.in_service, outages)
+        if voltage.shape != survivors[0].shape:
+            raise ValueError(f"states.voltage_pu has the shape {voltage.shape}; expected {survivors[0].shape}")
+        errors_pu, row_counts, limits = evaluate_states(*self._model, outages, voltage, *survivors, watched_pairs)
+        losses = self._sum_losses(outages, *survivors)
+        return StateFindings((self.point_digest,), outages, errors_pu, losses, outages.repeat(row_counts), limits)
 
     def compute_losses(self, outages: IntegerArray) -> FloatArray:
         """Return ``StateFindings.losses``, which need no state."""
-        return self._sum_losses(
-            outages, *find_survivors(self._forest, self._sources, self._network.in_service, outages)
-        )
-
-    def _evaluate_state(
-        self, outage: int, voltage: ComplexArray, is_energised: BoolArray, is_running: BoolArray, is_watched: BoolArray
-    ) -> tuple[FloatArray, FloatArray]:
-        rows, model = (
-            np.empty((self._branch_count + 3 * self._bus_count, _COLUMN_COUNT)),
-            (self._network, self._sources, self._units),
-        )
-        if voltage.shape != is_energised.shape:
-            raise ValueError(f"a state has the shape {voltage.shape}; expected {is_energised.shape}")
-        row_count, errors_pu = evaluate_state(
-            *model,
-            _THRESHOLDS,
-            outage,
-            np.ascontiguousarray(voltage, complex),
-            is_energised,
-            is_running,
-            is_watched,
-            rows,
-        )
-        return rows[:row_count].copy(), errors_pu
+        survivors = find_survivors(self._forest, self._sources, self._network.in_service, outages)
+        return self._sum_losses(outages, *survivors)
 
     def _sum_losses(self, outages: IntegerArray, is_energised: BoolArray, is_running: BoolArray) -> FloatArray:
         """An import at a boundary point is generation, an export is no load, and a generator that consumes is load."""
@@ -158,7 +131,7 @@ class StateCheck:
         network = verifier.point.network
         branches = query.watched_terminals >> np.array([0, 1])
         pairs = np.concatenate([branches, query.watched_buses + np.array([0, len(network.branches.in_service)])])
-        self._verifier, self._watched_pairs = verifier, pairs[np.argsort(pairs[:, 0])]
+        self._verifier, self._watched_pairs = verifier, np.ascontiguousarray(pairs, np.int64)
         no_states = OutageStates(np.empty(0, np.int64), np.empty((0, len(network.buses.number)), complex))
         self._parts = [verifier.evaluate_states(no_states, self._watched_pairs)]
 
