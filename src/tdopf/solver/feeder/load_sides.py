@@ -1,10 +1,11 @@
 """A feeder's own choice of the sides of its loads' jumps, within ordinary rounds; see journal/local-decisions.md.
 
 A run lets a load on a jump draw any power between the two sides, which its model does not. Late in the run, the feeder
-confines such a load to the side of its band, by a voltage bound. If that is expensive, it defers to the master's
-search of all sides.
+confines such a load to the side of its band, by a voltage bound. It compares other sides by trials, with a quadratic
+model of the network. If the bounds prove far too expensive, it defers to the master's search.
 """
 
+import math
 from collections.abc import Callable
 from enum import IntEnum
 from typing import NamedTuple, Self
@@ -14,14 +15,15 @@ import numpy as np
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.solver.feeder.kernels.load_jumps import list_ports_on_jumps
 from tdopf.solver.feeder.kernels.loads import IN_BAND
-from tdopf.solver.feeder.kernels.newton import recenter_iterate
-from tdopf.solver.feeder.local_descent import NetworkModel, descend_to_barrier
+from tdopf.solver.feeder.local_decisions import get_network_model, solve_locally
+from tdopf.solver.feeder.local_descent import NetworkModel
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import write_reply
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import LoadSide, Reply
 
 _CONFINEMENT_PASS_LIMIT = 3  # Per round. Each confinement can move further loads onto their jumps.
+_BAND_GAIN_FRACTION = 0.02  # Of ``largest_side_cost``. For less, the band's many bounds are not worth their risk.
 
 
 class SidePhase(IntEnum):
@@ -29,7 +31,8 @@ class SidePhase(IntEnum):
 
     OPEN = 0
     BAND_TRIED = 1
-    DEFERRED = 2  # Only the master's CONFINE changes the sides.
+    SIDES_TRIED = 2
+    DEFERRED = 3  # Only the master's CONFINE changes the sides.
 
 
 class LoadSides(NamedTuple):
@@ -78,67 +81,83 @@ def estimate_confinement_cost(formulation: Formulation, subproblem: Subproblem) 
     return price * subproblem.problem.limit_weight * subproblem.options.jump_shift_pu
 
 
-def revise_load_sides(
-    formulation: Formulation,
-    subproblem: Subproblem,
-    sides: LoadSides,
-    set_sides: SideSetter,
-    largest_cost: float,
-    network_compliance: float,
-) -> None:
-    """Confine or release ports of the linearized ``subproblem``, and leave the result linearized at the same barrier.
+class SideSelector:
+    """The decisions of one round. Create it from a linearized subproblem; it ends linearized at the same barrier."""
 
-    ``largest_cost`` is ``AdvanceParameters.largest_side_cost``.
-    """
-    if sides.phase == SidePhase.DEFERRED:
-        return
-    barrier, scalars = float(subproblem.scalars["barrier"]), subproblem.scalars
-    network = (float(scalars["voltage"]), float(subproblem.work.response[0, -1]), network_compliance)
-    if len(sides.ports) and not estimate_confinement_cost(formulation, subproblem) < largest_cost:
-        _solve_with_sides(set_sides(LoadSides(phase=SidePhase.DEFERRED)), barrier, network, is_recentered=True)
-        return
-    if not largest_cost:
-        return
-    for _ in range(_CONFINEMENT_PASS_LIMIT):
-        if not len(rows := find_jump_ports(formulation, subproblem)):
-            break
-        sides = sides.add_ports(rows)
-        _solve_with_sides(subproblem := set_sides(sides), barrier, network, is_recentered=False)
-    if sides.phase == SidePhase.OPEN and subproblem.pricing.groups["band"].any():
-        _compare_with_band(formulation, subproblem, sides, set_sides, network_compliance)
+    def __init__(
+        self,
+        formulation: Formulation,
+        subproblem: Subproblem,
+        sides: LoadSides,
+        set_sides: SideSetter,
+        compliance: float,
+    ) -> None:
+        self._formulation, self._subproblem, self._sides, self._set_sides = formulation, subproblem, sides, set_sides
+        self._barrier, self._network = float(subproblem.scalars["barrier"]), get_network_model(subproblem, compliance)
+
+    def revise_sides(self, largest_cost: float) -> None:
+        """``largest_cost`` is ``AdvanceParameters.largest_side_cost``."""
+        options, phase = self._formulation.options, self._sides.phase
+        if phase == SidePhase.DEFERRED:
+            return
+        cost = estimate_confinement_cost(self._formulation, self._subproblem) if len(self._sides.ports) else 0.0
+        if len(self._sides.ports) and not cost < options.side_deferral_factor * largest_cost:
+            self._solve_with_sides(LoadSides(phase=SidePhase.DEFERRED), is_recentered=True)
+            return
+        if not largest_cost:
+            return
+        self._confine_jump_ports(LoadSide.INNER)
+        if phase < SidePhase.SIDES_TRIED and cost > largest_cost and self._barrier <= options.side_trial_barrier:
+            self._sides = self._sides._replace(phase=SidePhase.SIDES_TRIED)
+            for side in (LoadSide.INNER, LoadSide.LOWER, LoadSide.UPPER):
+                self._compare_sides(LoadSides(phase=SidePhase.SIDES_TRIED), side, largest_cost)
+        elif phase == SidePhase.OPEN and self._subproblem.pricing.groups["band"].any():
+            self._compare_band(_BAND_GAIN_FRACTION * largest_cost)
+
+    def _compare_band(self, smallest_gain: float) -> None:
+        if len(rows := find_band_ports(self._formulation, self._subproblem, self._sides)):
+            self._sides = self._sides._replace(phase=SidePhase.BAND_TRIED)
+            self._compare_sides(self._sides.add_ports(rows), LoadSide.INNER, smallest_gain)
+
+    def _solve_with_sides(self, sides: LoadSides, *, is_recentered: bool) -> None:
+        self._sides, self._subproblem = sides, self._set_sides(sides)
+        solve_locally(self._subproblem, self._network, is_recentered=is_recentered)
+
+    def _restore_state(self, sides: LoadSides, state: FloatArray) -> None:
+        factorization_count = float(self._subproblem.scalars["factorization_count"])
+        self._sides, self._subproblem = sides, self._set_sides(sides)
+        self._subproblem.import_state(state)
+        self._subproblem.scalars["factorization_count"] = factorization_count
+
+    def _confine_jump_ports(self, side: LoadSide) -> None:
+        for _ in range(_CONFINEMENT_PASS_LIMIT):
+            if not len(rows := find_jump_ports(self._formulation, self._subproblem)):
+                return
+            self._solve_with_sides(self._sides.add_ports(rows, side), is_recentered=False)
+
+    def _compare_sides(self, sides: LoadSides, side: LoadSide, smallest_gain: float) -> None:
+        """Adopt ``sides``, with further ports on jumps confined to ``side``, if that saves over ``smallest_gain``."""
+        best, cost = (self._sides, self._subproblem.export_state()), _measure_cost(self._subproblem, self._network)
+        self._solve_with_sides(sides, is_recentered=True)
+        self._confine_jump_ports(side)
+        trial, trial_cost = (self._sides, self._subproblem.export_state()), self._measure_solved_cost()
+        self._restore_state(*best)
+        if not trial_cost < cost - smallest_gain:
+            return
+        # The gain may be due only to the trial's further steps.
+        solve_locally(self._subproblem, self._network, is_recentered=True)
+        self._restore_state(*(trial if trial_cost < self._measure_solved_cost() - smallest_gain else best))
+
+    def _measure_solved_cost(self) -> float:
+        scalars, tolerance = self._subproblem.scalars, self._formulation.options.feeder_level_tolerance * self._barrier
+        is_solved = scalars["violation"] <= tolerance and scalars["primal_residual"] <= tolerance
+        return _measure_cost(self._subproblem, self._network) if is_solved else math.inf
 
 
-def _solve_with_sides(subproblem: Subproblem, barrier: float, network: NetworkModel, *, is_recentered: bool) -> None:
-    options = subproblem.options
-    if is_recentered:
-        recenter_iterate(subproblem.arrays, max(barrier, options.trial_barrier))
-    else:
-        subproblem.evaluate_limits()
-    step_limit = options.priced_step_factor * options.feeder_step_limit
-    descend_to_barrier(subproblem.arrays, barrier, network, options.barrier_ratio, step_limit)
-
-
-def _compare_with_band(
-    formulation: Formulation, subproblem: Subproblem, sides: LoadSides, set_sides: SideSetter, compliance: float
-) -> None:
-    """Confine the loads near their band to it, if its power flow is cheaper with the network's quadratic model."""
-    if not len(rows := find_band_ports(formulation, subproblem, sides)):
-        return
-    state, barrier, options = subproblem.export_state(), float(subproblem.scalars["barrier"]), subproblem.options
-    sides, (cost, voltage, gradient) = sides._replace(phase=SidePhase.BAND_TRIED), _measure_cost(subproblem)
-    trial = set_sides(sides.add_ports(rows))
-    _solve_with_sides(trial, barrier, (voltage, gradient, compliance), is_recentered=True)
-    trial_cost, trial_voltage, trial_gradient = _measure_cost(trial)
-    network_cost = (gradient + trial_gradient) / 2 * (voltage - trial_voltage)
-    error = max(trial.scalars["violation"], trial.scalars["primal_residual"])
-    if not (trial_cost + network_cost < cost and error <= options.feeder_level_tolerance * barrier):
-        factorization_count = float(trial.scalars["factorization_count"])
-        (subproblem := set_sides(sides)).import_state(state)
-        subproblem.scalars["factorization_count"] = factorization_count
-
-
-def _measure_cost(subproblem: Subproblem) -> tuple[float, float, float]:
-    """Return the feeder's cost plus that of its draw, its boundary voltage and its voltage gradient."""
+def _measure_cost(subproblem: Subproblem, network: NetworkModel) -> float:
+    """Return the feeder's cost, plus that of its draw and of its boundary voltage in ``network``."""
     write_reply(subproblem.arrays, subproblem.options.boundary_penalty, reply := np.empty(len(Reply)))
     draw_cost = -reply[Reply.GRADIENT_P : Reply.GRADIENT_Q + 1] @ reply[Reply.ANCHOR_P : Reply.ANCHOR_Q + 1]
-    return float(reply[Reply.COST] + draw_cost), float(reply[Reply.ANCHOR_V]), float(reply[Reply.GRADIENT_V])
+    voltage, gradient, _ = network
+    voltage_cost = (gradient + reply[Reply.GRADIENT_V]) / 2 * (voltage - reply[Reply.ANCHOR_V])
+    return float(reply[Reply.COST] + draw_cost + voltage_cost)
