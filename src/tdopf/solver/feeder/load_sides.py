@@ -2,7 +2,7 @@
 
 A run lets a load on a jump draw any power between the two sides, which its model does not. Late in the run, the feeder
 confines such a load to the side of its band, by a voltage bound. It compares other sides by trials, with a quadratic
-model of the network. If the bounds prove far too expensive, it defers to the master's search.
+model of the network. If the bounds' price shows that they cannot hold, it defers to the master's search.
 """
 
 import math
@@ -72,13 +72,15 @@ def find_band_ports(formulation: Formulation, subproblem: Subproblem, sides: Loa
     return rows if len(rows) or len(sides.ports) else find_jump_ports(formulation, subproblem, largest_pu)
 
 
-def estimate_confinement_cost(formulation: Formulation, subproblem: Subproblem) -> float:
-    """Return the scaled cost of the confined ports' bounds, if they displace their voltages by ``jump_shift_pu``."""
+def compute_bound_price(formulation: Formulation, subproblem: Subproblem) -> float:
+    """Return the scaled price of the confined ports' bounds, per pu."""
+    if not len(formulation.confined_ports):
+        return 0.0
     iterate, order = subproblem.iterate, formulation.compiled.voltage_order
     limits = iterate.monitored[iterate.monitored < 2 * len(order)]
     duals = iterate.dual[subproblem.hard_count :][: len(limits)]
-    price = float(duals[order[limits % len(order)] >= formulation.own_limit_count].sum())
-    return price * subproblem.problem.limit_weight * subproblem.options.jump_shift_pu
+    is_bound = order[limits % len(order)] >= formulation.own_limit_count
+    return float(duals[is_bound].sum()) * subproblem.problem.limit_weight
 
 
 class SideSelector:
@@ -100,8 +102,10 @@ class SideSelector:
         options, phase = self._formulation.options, self._sides.phase
         if phase == SidePhase.DEFERRED:
             return
-        cost = estimate_confinement_cost(self._formulation, self._subproblem) if len(self._sides.ports) else 0.0
-        if len(self._sides.ports) and not cost < options.side_deferral_factor * largest_cost:
+        price = compute_bound_price(self._formulation, self._subproblem)
+        cost, is_priced = price * options.jump_shift_pu, len(self._subproblem.pricing.groups) > 0
+        is_affordable = price <= options.largest_bound_prices[is_priced] * self._formulation.size_mva
+        if len(self._sides.ports) and not (largest_cost and is_affordable):
             self._solve_with_sides(LoadSides(phase=SidePhase.DEFERRED), is_recentered=True)
             return
         if not largest_cost:

@@ -1,0 +1,102 @@
+"""Feeders confine their loads and settle their bands within ordinary rounds."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.local.solve import solve_grid
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.interface import Operation
+from tdopf.solver.master.side_tolerance import choose_largest_side_cost
+from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.protocol import NO_SIDE_DECISIONS, Action, Reply
+from testbed.grids import write_grid_directory
+from tests.solver.test_degraded_results import set_limits
+from tests.solver.test_load_below_its_edge import CASE, FEEDER
+from tests.solver.test_load_jumps import assert_load_is_on_side, create_grid
+from tests.solver.test_replay import scale_step
+from tests.support.solving import RecordingPool
+
+# As in a grid that costs 20,000 times as much as the feeder, no saving is worth a trial of other sides.
+LARGE_GRID_OPTIONS = replace(DEFAULT_OPTIONS, side_search_gain=1.0)
+
+
+def list_stages(files):
+    return [entry.rpartition(":")[0] for entry in json.loads(files["summary.json"])["solve_path"]]
+
+
+@pytest.mark.parametrize("options", [DEFAULT_OPTIONS, LARGE_GRID_OPTIONS])
+def test_load_is_confined_without_a_further_run(tmp_path, options):
+    files = solve_grid(create_grid(tmp_path, (0.95, 1), -30), None, process_count=1, options=options)
+    assert_load_is_on_side(files, is_above=False)
+    assert not {"loads_confined:converged", "loads_confined:rejected", "cold:failed"} & set(list_stages(files))
+
+
+@pytest.mark.parametrize("has_emergency_limits", [False, True])
+@pytest.mark.parametrize("options", [DEFAULT_OPTIONS, LARGE_GRID_OPTIONS])
+@pytest.mark.parametrize("bus_min_pu", [0.9995, 1.0])
+def test_side_that_the_bus_limits_exclude_does_not_fail_the_run(tmp_path, bus_min_pu, options, has_emergency_limits):
+    grid = create_grid(tmp_path, (bus_min_pu, 1.05), 30)
+    files = solve_grid(set_limits(grid) if has_emergency_limits else grid, None, process_count=1, options=options)
+    assert list_stages(files)[0] == "cold:converged"
+
+
+@pytest.mark.parametrize(("bus_limits_pu", "price_per_mwh"), [((0.95, 1), -30), ((1, 1.05), 30)])
+def test_decisions_keep_the_tag_and_survive_checkpoints_and_rejections(tmp_path, bus_limits_pu, price_per_mwh):
+    pool = RecordingPool(grid := create_grid(tmp_path, bus_limits_pu, price_per_mwh))
+    pool.solve_grid()
+    solver, step_decision_count, port_count = FeederSolver(feeder := grid.feeders[0]), 0, 0
+    for command, rows, (expected,) in pool.exchanges:
+        if command.operation is Operation.ADVANCE and command.parameters[0] == Action.STEP:
+            step_decision_count += expected[Reply.CONFINED_PORT_COUNT] != port_count
+            solver.execute_command(scale_step(command, Action.STEP, 0.9), rows[0])
+            command = scale_step(command, Action.RETRY, 1.0)
+            state, solver = solver.export_state(), FeederSolver(feeder)
+            solver.import_state(state)
+        np.testing.assert_array_equal(solver.execute_command(command, rows[0]), expected)
+        assert expected[Reply.LINEARIZED_BARRIER] == command.barrier
+        port_count = expected[Reply.CONFINED_PORT_COUNT]
+    assert step_decision_count
+
+
+def test_added_port_limits_equal_those_of_a_compiled_network(tmp_path):
+    (tmp_path / "case.m").write_text(CASE)
+    (tmp_path / "f.dss").write_text(FEEDER)
+    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss"}])
+    (feeder,) = read_grid_directory(tmp_path, process_count=1).feeders
+    formulation = Formulation(feeder)
+    ports = np.random.default_rng(0).permutation(formulation.discontinuous_ports)[:12]
+    confined = formulation.confine_ports(np.column_stack((ports, np.full_like(ports, 2))))
+    actual, expected = confined.compiled, Formulation(replace(feeder, circuit=confined.circuit)).compiled
+    assert len(actual.voltage_order) == formulation.own_limit_count + 12
+    np.testing.assert_array_equal(actual.voltage_order, expected.voltage_order)
+    for name in ("chunks", "voltage_ports", "voltage_scale"):
+        np.testing.assert_array_equal(getattr(actual.network, name), getattr(expected.network, name))
+    for name in ("port_count", "is_regular"):
+        np.testing.assert_array_equal(actual.network.screens[name], expected.network.screens[name])
+
+
+@pytest.mark.parametrize(
+    ("columns", "arguments", "expected"),
+    [
+        ({}, {}, 50.0),
+        ({}, {"scaled_cost": -1e6}, 50.0),
+        ({}, {"scaled_cost": 0.0}, NO_SIDE_DECISIONS),
+        ({}, {"barrier": 1e-3}, NO_SIDE_DECISIONS),
+        ({Reply.RELAXED_DEVICE_COUNT: [0, 0, 1]}, {}, NO_SIDE_DECISIONS),
+        ({Reply.EXCEEDED_GROUP_COUNT: [1, 0, 0], Reply.CONFINED_PORT_COUNT: [0, 1, 0]}, {}, 0.0),
+        ({Reply.EXCEEDED_GROUP_COUNT: [1, 0, 1], Reply.BAND_PORT_COUNT: [1, 0, 1]}, {}, 0.0),
+        ({Reply.EXCEEDED_GROUP_COUNT: [1, 0, 1], Reply.BAND_PORT_COUNT: [1, 0, 0]}, {}, 50.0),
+    ],
+)
+def test_largest_side_cost(columns, arguments, expected):
+    replies = np.zeros((3, len(Reply)))
+    for column, values in columns.items():
+        replies[:, column] = values
+    arguments = {"barrier": 1e-5, "scaled_cost": 1e6} | arguments
+    cost = choose_largest_side_cost(replies, np.array([4, 4, 7]), options=DEFAULT_OPTIONS, **arguments)
+    assert cost == pytest.approx(expected)
