@@ -45,6 +45,15 @@ def test_side_that_the_bus_limits_exclude_does_not_fail_the_run(tmp_path, bus_mi
     assert list_stages(files)[0] == "cold:converged"
 
 
+def test_side_that_is_infeasible_by_less_than_a_tolerance_loses_no_result(tmp_path):
+    """The inner side needs a bus voltage of 0.9989995 pu, so the multipliers can diverge within one step."""
+    grid = create_grid(tmp_path, (0.999, 1.05), 30)
+    summaries = [
+        json.loads(solve_grid(each, None, process_count=1)["summary.json"]) for each in (grid, set_limits(grid))
+    ]
+    assert summaries[1]["objective"] == pytest.approx(summaries[0]["objective"], rel=1e-5)
+
+
 @pytest.mark.parametrize(("bus_limits_pu", "price_per_mwh"), [((0.95, 1), -30), ((1, 1.05), 30)])
 def test_decisions_keep_the_tag_and_survive_checkpoints_and_rejections(tmp_path, bus_limits_pu, price_per_mwh):
     pool = RecordingPool(grid := create_grid(tmp_path, bus_limits_pu, price_per_mwh))

@@ -1,6 +1,7 @@
 """The starts of a solve, in their order: when each applies, and its point, cost weight and rules."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from enum import StrEnum, auto
 
 import numpy as np
@@ -101,6 +102,8 @@ class Starts:
         self.has_devices |= iterate.has_relaxed_devices()
         if start in (Start.TIGHTENED, Start.FEASIBLE_START):
             options = tighten_options(options)
+        if start not in (Start.WARM, Start.COLD):  # A feeder's own choice of its loads' sides may have failed.
+            options = replace(options, decision_barrier=0.0)
         if self._has_priced_limits:
             crosses_windows = bool(self.failures) and iterate.weights.cost <= options.scarcity_cost_weight
             options = adapt_to_priced_limits(options, crosses_windows=crosses_windows)
