@@ -159,8 +159,16 @@ def test_stopped_member_on_a_full_disk_serves_reads_without_a_quorum(small_disk)
             filler_path.unlink()
 
 
-@mark_known_failure("etcd reads only a copy of the directory, which fits nowhere", OSError)
-def test_stopped_member_serves_reads_without_space_on_disk_or_in_memory(small_disk, tmp_path_factory, monkeypatch):
+@pytest.mark.parametrize(
+    "free_bytes",
+    [
+        64_000_000,
+        pytest.param(
+            0, marks=mark_known_failure("etcd reads only a copy of the directory, which fits nowhere", OSError)
+        ),
+    ],
+)
+def test_stopped_member_serves_reads_with_little_space(small_disk, tmp_path_factory, monkeypatch, free_bytes):
     async def read_copy(_):
         client = MemberClient(cluster.directory.create_tls_context(server_side=False))
         data_directory = cluster.directory.get_node_directory("etcd-0") / "data"
@@ -171,7 +179,7 @@ def test_stopped_member_serves_reads_without_space_on_disk_or_in_memory(small_di
             await client.close()
 
     with (small_disk / "filler").open("wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free)
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - free_bytes)
     with start_cluster(tmp_path_factory.mktemp("cluster"), roles=["etcd"]) as cluster:
         for _ in range(3):  # A later write makes the commit index of the first durable.
             put_value(cluster, b"saved")

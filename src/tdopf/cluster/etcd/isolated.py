@@ -17,13 +17,14 @@ from tdopf.cluster.etcd.member_client import MemberClient
 from tdopf.cluster.etcd.membership import VoterUrl, get_peer_url, parse_voter_url
 from tdopf.cluster.etcd.messages import EtcdError, Get
 from tdopf.cluster.etcd.process import build_common_options, get_data_directory, run_etcd
-from tdopf.cluster.etcd.wal import commit_whole_log, list_segments, parse_file_index
+from tdopf.cluster.etcd.wal import commit_whole_log, count_used_bytes, list_segments, parse_file_index
 from tdopf.filesystem.volatile_record import MEMORY_DIRECTORY
 
 _POLL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 600.0
 _PEER_URL = "unix://peer:0"  # A socket in the working directory.
-_PREALLOCATED_BYTES = 128 << 20  # etcd's current log file, and the next.
+_GROWTH_BYTES = 4 << 20  # Of a copy, while etcd runs on it.
+_PREALLOCATED_BYTES = 64 << 20  # etcd takes this much for its next log file, if it can.
 
 
 def get_scratch_directory(directory: ClusterDirectory) -> Path:
@@ -44,9 +45,9 @@ def _choose_parent_directory(directory: ClusterDirectory, source_directory: Path
     """A copy that does not fit on the disk goes to ``/dev/shm``, if it needs under half of the free space there."""
     if source_directory:
         snapshot_directory = source_directory / "member" / "snap"
-        paths = [*snapshot_directory.iterdir(), *_list_needed_segments(source_directory, snapshot_directory)]
-        required_bytes = _PREALLOCATED_BYTES + sum(path.stat().st_size for path in paths)
-        is_disk_full = shutil.disk_usage(directory.path).free < required_bytes
+        required_bytes = _GROWTH_BYTES + sum(path.stat().st_size for path in snapshot_directory.iterdir())
+        required_bytes += sum(map(count_used_bytes, _list_needed_segments(source_directory, snapshot_directory)))
+        is_disk_full = shutil.disk_usage(directory.path).free < required_bytes + _PREALLOCATED_BYTES
         if is_disk_full and 2 * required_bytes < shutil.disk_usage(MEMORY_DIRECTORY).free:
             return MEMORY_DIRECTORY
     get_scratch_directory(directory).mkdir(mode=0o700, exist_ok=True)
@@ -58,7 +59,7 @@ async def run_isolated_etcd(
     directory: ClusterDirectory, binary: EtcdBinary, client: MemberClient, source_directory: Path | None = None
 ) -> AsyncIterator[Address]:
     """Yield the loopback address of a one-member cluster, which is empty or a copy of ``source_directory``."""
-    parent_directory = _choose_parent_directory(directory, source_directory)
+    parent_directory = await asyncio.to_thread(_choose_parent_directory, directory, source_directory)
     with tempfile.TemporaryDirectory(
         prefix=_format_prefix(directory), dir=parent_directory, ignore_cleanup_errors=True
     ) as name:
@@ -119,7 +120,8 @@ def _copy_member_files(source: Path, destination: Path) -> None:
     shutil.copytree(source / "member" / "snap", snapshot_directory, ignore=shutil.ignore_patterns("*.tmp"))
     (destination / "member" / "wal").mkdir()
     for path in _list_needed_segments(source, snapshot_directory):
-        shutil.copyfile(path, destination / "member" / "wal" / path.name)
+        with path.open("rb") as file:
+            (destination / "member" / "wal" / path.name).write_bytes(file.read(count_used_bytes(path)))
 
 
 def _list_needed_segments(source: Path, snapshot_directory: Path) -> list[Path]:

@@ -158,6 +158,17 @@ def commit_whole_log(data_directory: Path, applied_index: int) -> None:
         os.fsync(file.fileno())
 
 
+def count_used_bytes(segment_path: Path) -> int:
+    """Return the length of a log file without its preallocated zeros."""
+    with segment_path.open("rb") as file:
+        file_bytes, offset = file.seek(0, os.SEEK_END), 0
+        while file.seek(offset) < file_bytes and (header := int.from_bytes(file.read(_FRAME_HEADER.size), "little")):
+            offset = min(
+                offset + _FRAME_HEADER.size + header % (1 << _LENGTH_BITS) + (header >> _LENGTH_BITS & 7), file_bytes
+            )
+        return offset
+
+
 def can_resume_log(own_entries: list[EntryDigest], committed_entries: list[EntryDigest]) -> bool:
     """Return whether Raft makes a log equal to the cluster's. Both lists start at the last entry that it committed.
 
