@@ -6,6 +6,10 @@
 
 **Cause.** A supervisor probes its own address before it starts a replica, and that probe's 2 s included the lookup.
 
-**Fix.** That probe may take as long as any other connection. A lookup of 5 s or more still fails every new connection, as in 09ab128.
+**Fix.** That probe may take as long as any other connection.
 
-**Test.** `test_storage_node_restarts_without_the_first_name_server` in `tests/cluster/supervisor/test_name_server_failure.py`.
+With the resolver's default timeout of 5 s, every new connection still failed, and an empty etcd member did not join. Longer timeouts or a cache in
+tdopf would not reach etcd, whose own dial timeout includes the lookup. Every process, etcd too, now gets `RES_OPTIONS="timeout:1 attempts:5"`, unless
+the operator has set that variable. Lookups still take 2 s if two name servers are down, and an etcd that was built without the C library ignores it.
+
+**Tests.** Those in `tests/cluster/supervisor/test_name_server_failure.py`.

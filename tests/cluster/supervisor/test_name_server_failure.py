@@ -42,9 +42,9 @@ def run_name_server(address):
             server.shutdown()
 
 
-def list_stopped_pids(tmp_path, check_cluster=lambda _: None, options=""):
+def list_stopped_pids(tmp_path, check_cluster=lambda _: None):
     """Run in a thread of its own, which enters a new mount namespace."""
-    (path := tmp_path / "resolv.conf").write_text("nameserver 10.77.0.253\nnameserver 10.77.0.254\n" + options)
+    (path := tmp_path / "resolv.conf").write_text("nameserver 10.77.0.253\nnameserver 10.77.0.254\n")
     with create_network("abc") as network:
         if ctypes.CDLL(None).unshare(CLONE_NEWNS):
             raise OSError("unshare(CLONE_NEWNS) failed")
@@ -65,18 +65,31 @@ def list_stopped_pids(tmp_path, check_cluster=lambda _: None, options=""):
             return pids - {process.pid for name in "abc" for process in cluster.get_host(name).list_processes()}
 
 
-def test_members_keep_running_without_the_first_name_server(tmp_path):
+def test_members_keep_running_without_the_first_name_server(tmp_path, monkeypatch):
+    monkeypatch.setenv("RES_OPTIONS", "timeout:5")
     with ThreadPoolExecutor(1) as executor:
         assert not executor.submit(list_stopped_pids, tmp_path).result()
 
 
 @pytest.mark.parametrize("lookup_seconds", [2, 6])
-def test_storage_node_restarts_without_the_first_name_server(tmp_path, lookup_seconds):
+def test_storage_node_restarts_without_the_first_name_server(tmp_path, monkeypatch, lookup_seconds):
     def check_restart(cluster):
         os.kill(cluster.storage_pid, 9)
         time.sleep(15)
         with socket.socket() as connection:
             assert connection.connect_ex(("10.77.0.3", cluster.config.get_node("storage-2").port)) == 0
 
+    monkeypatch.setenv("RES_OPTIONS", f"timeout:{lookup_seconds}")
     with ThreadPoolExecutor(1) as executor:
-        executor.submit(list_stopped_pids, tmp_path, check_restart, f"options timeout:{lookup_seconds}\n").result()
+        executor.submit(list_stopped_pids, tmp_path, check_restart).result()
+
+
+def test_host_with_an_empty_etcd_disk_rejoins_without_the_first_name_server(tmp_path):
+    def check_restart(cluster):
+        cluster.get_host("c").kill_all()
+        cluster.get_host("c").erase_disk("etcd-2")
+        cluster.start_host("c")
+        cluster.wait_until_ready(timeout=90)
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(list_stopped_pids, tmp_path, check_restart).result()

@@ -13,6 +13,7 @@ from typing import Annotated
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.resolver import get_resolver_environment
 from tdopf.cluster.config.schema import Address, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
 from tdopf.cluster.etcd.membership import get_peer_url
@@ -145,7 +146,8 @@ async def run_etcd(
             stdout=log_file,
             stderr=log_file,
             cwd=working_directory,
-            env={"GOMAXPROCS": "1"},  # A third less idle CPU than with 2, at the same request latency.
+            # A third less idle CPU than with 2, at the same request latency.
+            env={"GOMAXPROCS": "1"} | get_resolver_environment(),
             process_group=0,
             preexec_fn=partial(_configure_child_process, os.getpid()),
         )

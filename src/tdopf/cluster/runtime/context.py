@@ -11,6 +11,7 @@ from typing import Any, Self
 import aiohttp
 
 from tdopf.cluster.config.directory import ClusterDirectory, Tokens
+from tdopf.cluster.config.resolver import get_resolver_environment
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.forwarded_reads import forward_read
@@ -30,6 +31,7 @@ class ClusterContext:
 
     def __init__(self, directory: ClusterDirectory) -> None:
         self.directory = directory
+        os.environ.update(get_resolver_environment())  # The C library reads it at the process's first lookup.
 
     @property
     def config(self) -> ClusterConfig:
