@@ -183,7 +183,7 @@ class EtcdGate:
                     if survey.needs_recovery(time.monotonic() - start_time > settings.recovery_timeout_seconds):
                         survey.check_feasibility(settings.assurance)
                         is_overdue = time.monotonic() - blocked_time > settings.absent_member_timeout_seconds
-                        if not survey.errors or is_overdue or settings.trusts_disks:
+                        if not survey.errors or is_overdue or settings.trust_disks:
                             self._start_recovery(survey)
                     else:
                         blocked_time = time.monotonic()

@@ -41,13 +41,13 @@ class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # With this, any majority resumes by itself at once, even after a power loss. It is off because a restored disk
     # image, virtual machine or file system snapshot can then erase acknowledged writes. Turn it on only if no host is
     # ever restored in such a way. See journal/reboot-beside-a-dead-host.md.
-    trusts_disks: bool = msgspec.field(default=False, name="trust_disks")
+    trust_disks: bool = False
     corruption_check_interval_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
 
     @property
     def assurance(self) -> Assurance:
         """That of a recovery which no operator has requested."""
-        return Assurance.NO_DISK_IMAGES if self.trusts_disks else Assurance.NONE
+        return Assurance.NO_DISK_IMAGES if self.trust_disks else Assurance.NONE
 
     def __post_init__(self) -> None:
         if not 5 * self.heartbeat_interval_ms <= self.election_timeout_ms <= 50_000:

@@ -66,7 +66,7 @@ async def leave_tokens(directory: ClusterDirectory, rpc: RpcClient, member: Node
     config = directory.get_config()
     settings = config.get_settings("etcd", EtcdSettings)
     peers = [peer for peer in config.get_nodes(Role.ETCD) if peer.host != member.host]
-    if not (peers and evidence.exists) or settings.trusts_disks:
+    if not (peers and evidence.exists) or settings.trust_disks:
         return
     lifetime_seconds, tokens = settings.restart_token_lifetime_seconds, {}
 
