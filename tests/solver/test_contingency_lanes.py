@@ -198,3 +198,10 @@ def test_factors_predict_the_outages_of_a_lightly_loaded_network():
         for is_generator in (False, True):
             rows = (table.outage >= branch_count) == is_generator
             assert np.linalg.norm(error[rows]) < 0.12 * np.linalg.norm(change[rows])
+
+
+def test_factors_are_bounded_where_only_a_converter_remains_to_take_the_slack():
+    branches = [(1, 2, 0.05), (2, 3, 0.05), (3, 4, 0.05), (2, 4, 0.05)]
+    point = solve_point(build_case([0, 20, 20, 20, 0], [(1, 400, 200, 20), (5, 400, 200, 20)], branches, [(5, 3, 30)]))
+    flow_factors, voltage_factors = OutageScreener(point).compute_factors(np.array([[0, 2]]), np.array([[0, 1]]))
+    assert not flow_factors.any() and not voltage_factors.any()

@@ -129,7 +129,7 @@ class GridPolicy(Struct, frozen=True):
     interval_seconds: float = 300.0
     result_retention_seconds: float | None = None  # None keeps results for ever.
     nodes_retention_seconds: float | None = None
-    screens_contingencies: bool = False  # Off because it takes 15 ms of CPU per outage; see journal/contingencies.md.
+    screens_contingencies: bool = False  # Off because it takes 0.4 ms of CPU per outage at 10,000 buses.
 
 
 class SequenceRange(Struct, frozen=True, array_like=True):

@@ -10,6 +10,9 @@ from tdopf.solver.contingency.compensation import list_port_changes, solve_port_
 from tdopf.solver.contingency.island import Island
 
 _COLUMNS_PER_SOLVE = 256  # Bounds the memory of the solutions.
+# The Jacobian is singular after an outage that leaves none of its sources that take the slack, or that hold a voltage.
+_SINGULAR_SHARE = 1e-14
+_SINGULAR_FACTOR = 100.0
 
 
 class OutageFactors:
@@ -27,6 +30,7 @@ class OutageFactors:
         is_own = np.isin(lost_rows, island.source_rows)  # Otherwise only a converter stops in this island.
         lost_sources = np.searchsorted(island.source_rows, lost_rows[is_own])
         self._gain[generators[is_own], :2, :2] = self._compute_generator_gains(generators[is_own], lost_sources)
+        self._gain[cases.reserve_mw[indices, 0] < _SINGULAR_SHARE * island.sources.weight[0].sum()] = 0.0
 
     def compute_flow_factors(self, cases: IntegerArray, terminals: IntegerArray) -> ComplexArray:
         """Return [pair, 4] for the network's ``terminals``, which are in the island."""
@@ -66,7 +70,8 @@ class OutageFactors:
 
     def _compute_factors(self, columns: sparse.csc_array, column: IntegerArray, cases: IntegerArray) -> FloatArray:
         positions = np.searchsorted(self._indices, cases)
-        return np.nan_to_num((self._solve_adjoints(columns, column, positions)[:, None] @ self._gain[positions])[:, 0])
+        factors = (self._solve_adjoints(columns, column, positions)[:, None] @ self._gain[positions])[:, 0]
+        return np.where((np.abs(factors) < _SINGULAR_FACTOR).all(axis=1, keepdims=True), factors, 0.0)
 
     def _solve_adjoints(self, columns: sparse.csc_array, column: IntegerArray, positions: IntegerArray) -> FloatArray:
         """Return [pair, port equation]: the derivative of the quantity with the gradient ``columns[:, column]``."""
