@@ -38,20 +38,20 @@ def test_load_is_confined_without_a_further_run(tmp_path, options):
 
 @pytest.mark.parametrize("has_emergency_limits", [False, True])
 @pytest.mark.parametrize("options", [DEFAULT_OPTIONS, LARGE_GRID_OPTIONS])
-@pytest.mark.parametrize("bus_min_pu", [0.9995, 1.0])
-def test_side_that_the_bus_limits_exclude_does_not_fail_the_run(tmp_path, bus_min_pu, options, has_emergency_limits):
-    grid = create_grid(tmp_path, (bus_min_pu, 1.05), 30)
+def test_side_that_the_bus_limits_exclude_does_not_fail_the_run(tmp_path, options, has_emergency_limits):
+    grid = create_grid(tmp_path, (1, 1.05), 30)
     files = solve_grid(set_limits(grid) if has_emergency_limits else grid, None, process_count=1, options=options)
     assert list_stages(files)[0] == "cold:converged"
 
 
-def test_side_that_is_infeasible_by_less_than_a_tolerance_loses_no_result(tmp_path):
-    """The inner side needs a bus voltage of 0.9989995 pu, so the multipliers can diverge within one step."""
-    grid = create_grid(tmp_path, (0.999, 1.05), 30)
-    summaries = [
-        json.loads(solve_grid(each, None, process_count=1)["summary.json"]) for each in (grid, set_limits(grid))
-    ]
-    assert summaries[1]["objective"] == pytest.approx(summaries[0]["objective"], rel=1e-5)
+@pytest.mark.parametrize("options", [DEFAULT_OPTIONS, LARGE_GRID_OPTIONS])
+@pytest.mark.parametrize("bus_min_pu", [0.999, 0.9995])
+def test_side_that_is_barely_infeasible_loses_no_result(tmp_path, bus_min_pu, options):
+    """The inner side needs 0.9989995 pu. With priced limits, the run can fail before the bounds' price shows that."""
+    grid = create_grid(tmp_path, (bus_min_pu, 1.05), 30)
+    results = (solve_grid(each, None, process_count=1, options=options) for each in (grid, set_limits(grid)))
+    expected, actual = (json.loads(files["summary.json"])["objective"] for files in results)
+    assert actual == pytest.approx(expected, rel=1e-5)
 
 
 @pytest.mark.parametrize(("bus_limits_pu", "price_per_mwh"), [((0.95, 1), -30), ((1, 1.05), 30)])
