@@ -70,10 +70,10 @@ def compare_degraded_with_oracle(directory, seed):
     models = [
         FeederModel(*pair, pricing=PricedLimits(EMERGENCY_LIMITS)) for pair in zip(feeders, conditions, strict=True)
     ]
-    pricings, excess_cost = _price_solution(models, solution)
+    pricings, excess_cost = price_solution(models, solution)
 
     def compute_gap(result):
-        oracle_cost = result.objective + _price_solution(models, result)[1]
+        oracle_cost = result.objective + price_solution(models, result)[1]
         return (summary["objective"] + excess_cost - oracle_cost) / abs(oracle_cost)
 
     classification = classify_solution(solution, problem, compute_gap, COST_TOLERANCE, pricings)
@@ -89,7 +89,7 @@ def compare_degraded_with_oracle(directory, seed):
     )
 
 
-def _price_solution(models, solution):
+def price_solution(models, solution):
     """Return each feeder's cheapest bands with its excesses, and the cost of all excesses in $/h."""
     pricings, total = [], 0.0
     for model, feeder, boundary in zip(models, solution.feeders, solution.boundaries, strict=True):

@@ -75,6 +75,19 @@ def test_studies_and_batches_report_their_shed_load(client, http, grid):
     assert header.endswith(",reason,unserved_mw,penalty_cost,security")
 
 
+def test_feeder_that_sheds_a_part_of_its_load_is_reported(cluster, client, grid):
+    result = publish_forecast(client, grid, 0, b"feeder,element,ampacity_scale\nradial,limits,0.1\n")
+    setpoints, (row,) = result.get_feeder_setpoints("radial"), result.list_rows("shedding").rows
+    assert 0.05 < setpoints.shed_fraction < 0.95
+    assert (row["feeder"], row["fraction"], row["cause"]) == ("radial", setpoints.shed_fraction, "feeder_limits")
+    assert client.get_latest(grid).unserved_mw == pytest.approx(setpoints.shed_mw)
+    assert result.summary.penalty_cost == pytest.approx(10_000 * setpoints.shed_mw)
+    connection = "--url", cluster.urls[0], "--token", cluster.tokens.admin
+    assert f"{setpoints.shed_fraction:.2%} of every load" in run_tdopf("feeder", grid, "radial", *connection)
+    assert f"{setpoints.shed_mw:.3f} MW (feeder limits)" in run_tdopf("latest", grid, *connection)
+    assert publish_forecast(client, grid, 1).get_feeder_setpoints("radial").shed_fraction == 0
+
+
 def test_outages_that_island_a_feeder_shed_its_load(cluster, client, grid):
     result = publish_forecast(client, grid, 0, b"feeder,element,in_service\n,branch.1,false\n,branch.3,false\n")
     setpoints = result.get_feeder_setpoints("radial")

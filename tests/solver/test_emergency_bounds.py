@@ -99,11 +99,15 @@ def test_load_is_shed_before_an_emergency_limit_is_exceeded(tmp_path, bus_limits
             assert not any(row["exceeds_emergency"] for row in read_rows(files))
 
 
-def test_shortage_does_not_open_a_capacitor_that_an_emergency_limit_needs(tmp_path):
+def test_shortage_opens_a_capacitor_only_if_shed_load_keeps_the_emergency_limit(tmp_path):
     with LocalSolver(create_grid(tmp_path, FIXED_BUS, CAPACITOR, ohms=3, **SHORTAGES[2]), 1) as solver:
+        ordinary = solve_load(solver, 50)[0]
+        solver.warm_start = None
         files, shed_mw = solve_load(solver, 100)
-    assert shed_mw > 1
-    assert [row["setting"] for row in read_rows(files, "devices.parquet")] == [1]
+    assert [row["setting"] for row in read_rows(ordinary, "devices.parquet")] == [1]
+    assert 1 < shed_mw <= read_rows(ordinary, "boundaries.parquet")[0]["p_mw"] + 1e-3
+    is_closed = read_rows(files, "devices.parquet")[0]["setting"] == 1
+    assert is_closed or "f" in {row["feeder"] for row in read_rows(files, "shedding.parquet")}
     assert not any(row["exceeds_emergency"] for row in read_rows(files))
 
 
@@ -138,9 +142,8 @@ def test_shortage_does_not_raise_an_unavoidable_overload(tmp_path, settings):
         ordinary, draw_mw = find_worst_row(files, "current_max"), read_rows(files, "boundaries.parquet")[0]["p_mw"]
         files, deficit_mw = solve_load(solver, CAPACITY_MW - draw_mw + 0.4)
     assert deficit_mw > 0.2
-    assert not files or find_worst_row(files, "current_max")["value"] <= ordinary["value"] * (
-        1 + ALLOWANCE_RELATIVE_MARGIN
-    )
+    if files:  # The margin is relative to the current at the bus voltage of the shortage, which is 1e-4 pu lower.
+        assert find_worst_row(files, "current_max")["value"] <= ordinary["value"] * (1.0002 + ALLOWANCE_RELATIVE_MARGIN)
 
 
 def create_shared_bus_grid(directory, feeders, resistance_pu=0.0, **settings):
@@ -167,7 +170,8 @@ def test_shortage_keeps_a_feeder_within_the_limit_that_it_meets_only_above_1_pu(
         for load_mw, warm_start in itertools.product((80, 81, 85), (solver.warm_start, None)):
             solver.warm_start = warm_start
             files, deficit_mw = solve_load(solver, load_mw)
-            assert deficit_mw == pytest.approx(load_mw - 78.9, abs=0.2)
+            # With [shortage], the weak feeder sheds a part of its 0.3 MW, so that the bus voltage can fall.
+            assert (0 if settings else load_mw - 79.1) < deficit_mw < load_mw - 78.7
             assert not files or not any(row["exceeds_emergency"] for row in read_rows(files))
 
 
@@ -192,21 +196,20 @@ def test_feeder_beyond_its_limit_by_itself_causes_no_shedding(tmp_path):
         assert [solve_load(solver, load_mw)[1] > 0 for load_mw in (90, 110, 90, 90)] == [False, True, False, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a feeder cannot shed its own load")
 def test_tiny_feeder_at_its_limit_causes_no_more_shedding_than_its_load(tmp_path):
     with LocalSolver(create_tiny_feeder_grid(tmp_path, 275), 1) as solver:
         assert solve_load(solver, 90)[1] <= 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loaded network is not told from a low supply voltage")
-def test_voltage_drop_in_the_network_does_not_deepen_an_unavoidable_excess(tmp_path):
-    grid = create_shared_bus_grid(tmp_path, {"f": {"commands": "", "ohms": 3}}, resistance_pu=0.1)
+@pytest.mark.parametrize("settings", SHORTAGES[:2])
+def test_voltage_drop_is_no_shortage_and_the_network_gives_its_highest_voltage(tmp_path, settings):
+    grid = create_shared_bus_grid(tmp_path, {"f": {"commands": "", "ohms": 3}}, resistance_pu=0.1, **settings)
     with LocalSolver(grid, 1) as solver:
-        files = solve_load(solver, 80)[0]
-    assert not files or read_rows(files, "buses.parquet")[1]["vm_pu"] > 1 - 2 * ALLOWANCE_MARGIN_PU
+        files, shed_mw = solve_load(solver, 80)
+    assert shed_mw == 0
+    assert read_rows(files, "buses.parquet")[0]["vm_pu"] == pytest.approx(FREE_BUS[1], abs=1e-6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict assumes the lowest bus voltage")
 def test_deficit_beside_opposite_excesses_is_what_must_be_shed(tmp_path):
     feeders = {
         "low": {"commands": "Edit Load.town kw=8000", "ohms": 3},

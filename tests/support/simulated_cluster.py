@@ -94,7 +94,7 @@ class HashingSolver:
     def __init__(self, feeder, formulation):
         self.end_case()
 
-    def begin_case(self, conditions, warm_start, emergency_limits):
+    def begin_case(self, conditions, warm_start, emergency_limits, shortage):
         self.origin = 0.0 if warm_start is None else warm_start[0]
 
     def execute_command(self, command, row):

@@ -20,7 +20,8 @@ class ExcessRecorder:
     """Lists each exceeded normal limit, and returns the nearest bounds that hold: normal, emergency or infinite."""
 
     def __init__(self, limits: EmergencyLimits) -> None:
-        self.limits, self.exceeds_emergency_limits = limits, False
+        self.limits = limits
+        self.largest_emergency_excesses: dict[str, float] = {}  # By the name of each exceeded limit, in its unit.
         self._rows = RowCollector(EXCESS_SCHEMA)
 
     def get_excesses(self) -> Columns | None:
@@ -55,7 +56,8 @@ class ExcessRecorder:
         if not len(indices := is_exceeded.nonzero()[0]):
             return normal
         exceeds_emergency = sign * (value - emergency) > tolerance
-        self.exceeds_emergency_limits |= bool(exceeds_emergency.any())
+        if exceeds_emergency.any():
+            self.largest_emergency_excesses[limit] = float((sign * (value - emergency)).max())
         bounds = {"bound": normal, "emergency_bound": emergency, "exceeds_emergency": exceeds_emergency}
         self._rows.add_rows(elements, indices, limit=limit, value=value, unit=unit, **bounds)
         enforced = np.where(is_exceeded, emergency, normal)

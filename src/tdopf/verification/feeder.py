@@ -19,7 +19,7 @@ from tdopf.verification.findings import (
     name_rows,
 )
 from tdopf.verification.floating_neutrals import check_neutrals
-from tdopf.verification.idle_feeder import meets_emergency_limits_when_idle
+from tdopf.verification.idle_feeder import IdleComparison, compare_with_idle_feeder
 from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
 from tdopf.verification.secondary_costs import compute_control_cost, compute_operation_cost
@@ -44,6 +44,7 @@ class FeederTotals:
     shed_mvar: float = 0.0
     # It exceeds an emergency limit, although it would meet them all when idle at a bus voltage of 1 pu.
     has_avoidable_emergency: bool = False
+    added_undervoltage_pu: float = 0.0  # See ``IdleComparison``.
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,9 +96,9 @@ def verify_feeder(
         check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)
-        is_avoidable = False
-        if recorder and recorder.exceeds_emergency_limits and not findings.violations:
-            is_avoidable = meets_emergency_limits_when_idle(feeder, conditions, solution, recorder.limits, pattern)
+        idle = IdleComparison()
+        if recorder and recorder.largest_emergency_excesses and not findings.violations:
+            idle = compare_with_idle_feeder(feeder, conditions, solution, recorder, pattern)
         der_mw = solution.der_p_kw / 1e3
         totals = FeederTotals(
             bus_voltage_pu=float(bus_voltage_pu),
@@ -108,7 +109,8 @@ def verify_feeder(
             device_operation_cost=compute_operation_cost(circuit, conditions, solution.device_setting),
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),
             max_limit_violation_pu=findings.max_limit_violation_pu,
-            has_avoidable_emergency=is_avoidable,
+            has_avoidable_emergency=idle.meets_limits,
+            added_undervoltage_pu=idle.added_undervoltage_pu,
         )
     if totals and shed_fraction:
         shed_kw, shed_kvar = (

@@ -33,7 +33,7 @@ from tdopf.verification.interfaces import check_interfaces
 from tdopf.verification.outages.report import SecuritySummary
 from tdopf.verification.reserves import check_reserves
 from tdopf.verification.secondary_costs import compute_control_cost
-from tdopf.verification.shortage import check_bus_shedding, compute_penalty_cost
+from tdopf.verification.shortage import check_bus_shedding, compute_penalty_cost, verify_undervoltages
 from tdopf.verification.transmission import check_transmission, compute_transmission_cost
 
 _AVOIDABLE_EMERGENCY = "one is exceeded, but all hold with idle DERs and the present settings at a bus voltage of 1 pu"
@@ -158,6 +158,8 @@ def verify_grid(
         for check, total, is_admitted in zip(feeder_checks, totals, admits_nominal.tolist(), strict=True)
         if total.has_avoidable_emergency and is_admitted
     ]
+    added_pu = np.array([total.added_undervoltage_pu for total in totals])
+    feeder_violations += verify_undervoltages(header, network, solution, feeder_bus, added_pu)
     cost = compute_transmission_cost(network, solution) + sum(total.der_cost for total in totals)
     secondary = sum(sum_secondary_costs(network, solution, feeder_checks))
     for name, stated, recomputed in (("objective", objective, cost), ("secondary_cost", secondary_cost, secondary)):

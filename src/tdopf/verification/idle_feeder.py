@@ -1,10 +1,10 @@
-"""Evidence that a feeder can meet its emergency limits by itself, so that a result must not exceed them."""
+"""What a feeder has by itself, as evidence that a result takes it further beyond its emergency limits."""
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.emergency_limits import ExcessRecorder
@@ -18,14 +18,20 @@ _STEP_LIMIT, _TOLERANCE_PU = 8, 1e-3  # The error after a Newton step is about t
 _MARGIN_PU, _RELATIVE_MARGIN = 0.005, 0.02
 
 
-def meets_emergency_limits_when_idle(
+class IdleComparison(NamedTuple):
+    meets_limits: bool = False  # The idle feeder meets all emergency limits by a margin.
+    # If it exceeds only lower voltage limits: by how much more the result's largest such excess is.
+    added_undervoltage_pu: float = 0.0
+
+
+def compare_with_idle_feeder(
     feeder: Feeder,
     conditions: FeederConditions,
     start: FeederSolution,
-    limits: EmergencyLimits,
+    published: ExcessRecorder,
     pattern: SparsePattern | None,
-) -> bool:
-    """Return whether ``limits`` hold by a margin at a bus voltage of 1 pu, the least DER outputs and no device move."""
+) -> IdleComparison:
+    """Compare a result with the power flow at a bus voltage of 1 pu, the least DER outputs and no device move."""
     solution = FeederSolution(
         start.voltage_pu,
         der_p_kw=np.clip(0.0, conditions.der_p_min_kw, conditions.der_p_max_kw),
@@ -39,15 +45,20 @@ def meets_emergency_limits_when_idle(
         if flow.voltage_error_pu.max() < _TOLERANCE_PU:
             break
     else:
-        return False
+        return IdleComparison()
     narrowed = replace(
         conditions,
         voltage_margin_pu=conditions.voltage_margin_pu + _MARGIN_PU,
         ampacity_scale=conditions.ampacity_scale * (1 - _RELATIVE_MARGIN),
     )
-    findings = Findings(feeder.name)
+    findings, limits = Findings(feeder.name), published.limits
     lowest, highest = limits.voltage_min_pu + _MARGIN_PU, limits.voltage_max_pu - _MARGIN_PU
     recorder = ExcessRecorder(replace(limits, voltage_min_pu=lowest, voltage_max_pu=highest))
     check_voltage_limits(findings, circuit, narrowed, solution.voltage_pu, recorder)
     check_currents(findings, circuit, narrowed, flow, recorder)
-    return not (recorder.exceeds_emergency_limits or findings.violations or flow.unstable_port)
+    if findings.violations or flow.unstable_port:
+        return IdleComparison()
+    idle = recorder.largest_emergency_excesses
+    if idle.keys() != {"voltage_min"}:
+        return IdleComparison(meets_limits=not idle)
+    return IdleComparison(False, published.largest_emergency_excesses.get("voltage_min", 0.0) - idle["voltage_min"])

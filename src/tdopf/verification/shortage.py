@@ -4,11 +4,12 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.grid import GridHeader
 from tdopf.model.result import EXCESS_SCHEMA, Columns, select_rows
 from tdopf.model.result_tables import SHEDDING
 from tdopf.model.shortage import SheddingCause, ShortagePolicy
+from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.verification.findings import (
     BINDING_TOLERANCE_FACTOR,
@@ -20,6 +21,8 @@ from tdopf.verification.findings import (
 )
 
 _FRACTION_TOLERANCE = 1e-9
+# The solver estimates a bus's supply voltage before the load is shed, which raises it.
+_CERTAIN_SUPPLY_PU, _UNDERVOLTAGE_TOLERANCE_PU = 1.03, 0.01
 
 
 def check_bus_shedding(findings: Findings, header: GridHeader, network: TransmissionNetwork, shedding: Columns) -> None:
@@ -58,6 +61,29 @@ def verify_feeder_shedding(
         error = stated["p_mw"] + 1j * stated["q_mvar"] - np.array(list(shed_mva.values()))
         findings.check_errors(names, "shed_fraction", abs(error), TOLERANCE_PU * base_mva, "MVA")
     return findings.violations
+
+
+def verify_undervoltages(
+    header: GridHeader,
+    network: TransmissionNetwork,
+    solution: TransmissionSolution,
+    feeder_bus: IntegerArray,
+    added_pu: FloatArray,
+) -> list[Violation]:
+    """Refuse an undervoltage that is deeper than the idle feeder's at a bus that sheds load, and could have 1 pu.
+
+    ``added_pu`` is each feeder's ``added_undervoltage_pu``.
+    """
+    if solution.shed_mva is None:
+        return []
+    buses = network.buses
+    headroom_pu = (buses.voltage_max_pu - solution.voltage_pu)[buses.in_service].min()
+    is_supplied = (solution.shed_mva.real > 0) & (solution.voltage_pu + headroom_pu > _CERTAIN_SUPPLY_PU)
+    detail = "its bus sheds load, and its undervoltage is deeper than with idle DERs at a bus voltage of 1 pu"
+    return [
+        Violation(header.feeder_names[index], "limits", "emergency_limit", float(added_pu[index]), "pu", detail)
+        for index in np.flatnonzero(is_supplied[feeder_bus] & (added_pu > _UNDERVOLTAGE_TOLERANCE_PU)).tolist()
+    ]
 
 
 def verify_causes(shedding: Columns) -> list[Violation]:

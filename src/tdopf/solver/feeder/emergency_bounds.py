@@ -34,22 +34,20 @@ _UNLIMITED = (0.0, 100.0, 1e3)  # For a feeder without a power flow at the nomin
 _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accurately.
 # As an undervoltage deepens, currents peak where loads become impedances. A lower bound traps a run beyond that peak.
 _UNDERVOLTAGE_CURRENT_FACTOR = 1.25
-_SHORTAGE_PRICE_PER_MWH = 500.0  # At a lower price, a saving on the draws seldom pays for an emergency excess.
+_SMALLEST_PENALIZED_MVA = 5.0
+_LOWEST_BUS_VOLTAGE_PU = 0.75  # A bus's own minimum may be 0.
 
 
 class Allowance(NamedTuple):
     """What applies in a run to a feeder that exceeds emergency limits by itself."""
 
     # If positive, no excess may be larger than the largest of its kind in the standalone solve at this bus voltage.
+    # It is the supply voltage of a short bus, or the bus voltage at which controls could have lowered an overload.
     reference_voltage: float = 0.0
 
 
-def _has_shortage_price(subproblem: Subproblem) -> bool:
-    return bool(abs(subproblem.scalars["marginal_p"]) >= subproblem.price_scale * _SHORTAGE_PRICE_PER_MWH)
-
-
 class EmergencyBounds:
-    """Those of one feeder in one case. Any method may overwrite the scratch memory of the thread's subproblems."""
+    """Those of one feeder in one case."""
 
     def __init__(
         self,
@@ -101,6 +99,13 @@ class EmergencyBounds:
             self._states[voltage] = minimize_excesses(self._formulation, self._conditions, self._limits, voltage)
         return self._states[voltage]
 
+    def _find_reference_state(self, voltage: float) -> StandaloneState | None:
+        """If the standalone solve fails, the controls are those of the nominal voltage."""
+        control = self._nominal_state.control if self._nominal_state else None
+        return self._solve_standalone(voltage) or solve_power_flow(
+            self._formulation, self._conditions, voltage, control
+        )
+
     def _admit_values(self, *values: LimitValues) -> LimitValues:
         """Return the stated limits, with those of the exceeded kinds widened to admit ``values`` by a margin."""
         low, high, loading = (np.array(each) for each in zip(*values, strict=True))
@@ -117,7 +122,7 @@ class EmergencyBounds:
         A bound for each limit would leave no interior, because the controls trade one limit against another.
         """
         low, high, _ = self._stated
-        shortfall, rise = (low - values.voltage_min).max(initial=0.0), (values.voltage_max - high).max(initial=0.0)
+        shortfall, rise = (low - values.voltage_min).max(initial=-1.0), (values.voltage_max - high).max(initial=-1.0)
         loading = np.full_like(values.loading, values.loading.max(initial=0.0))
         return self._admit_values(LimitValues(low - shortfall, high + rise, loading))
 
@@ -129,32 +134,31 @@ class EmergencyBounds:
         # A load's model can change within the range, so a current need not be largest at one of these voltages.
         (lowest, nominal, highest), values = self._voltages, self._ordinary_values[1]
         factor = max(nominal / lowest, highest / nominal, _UNDERVOLTAGE_CURRENT_FACTOR * self.exceeded_kinds[0])
-        scaled = values._replace(loading=values.loading * factor)
-        if not (allowance.reference_voltage and (state := self._solve_standalone(allowance.reference_voltage))):
-            return self._admit_values(*self._ordinary_values, scaled)
-        low, high, loading = self._admit_values(*self._ordinary_values, scaled, state.values)
-        caps = self._admit_largest_excesses(state.values)
-        return LimitValues(np.maximum(low, caps[0]), np.minimum(high, caps[1]), np.minimum(loading, caps[2]))
+        if allowance.reference_voltage and (state := self._find_reference_state(allowance.reference_voltage)):
+            scaled = values._replace(loading=values.loading * factor)
+            low, high, loading = self._admit_values(*self._ordinary_values, scaled, state.values)
+            # Shedding can always meet the lower voltage bounds. The others also admit the nominal voltage.
+            envelope = LimitValues(state.values.voltage_min, *map(np.maximum, state.values[1:], values[1:]))
+            caps = self._admit_largest_excesses(envelope)
+            return LimitValues(np.maximum(low, caps[0]), np.minimum(high, caps[1]), np.minimum(loading, caps[2]))
+        factor *= max(lowest / max(self.bus_limits_pu[0], _LOWEST_BUS_VOLTAGE_PU), 1.0) ** 2
+        low, high, _ = map(np.full_like, self._stated, _UNLIMITED)
+        return self._admit_values(*self._ordinary_values, LimitValues(low, high, values.loading * factor))
 
     def build_pricing(
-        self, allowance: Allowance | None, formulation: Formulation, problem: Problem, prices: tuple[float, float]
+        self, allowance: Allowance | None, formulation: Formulation, problem: Problem, price_scale: float
     ) -> ExcessPricing:
-        """Return the prices and bounds of a run. ``formulation`` may have confined loads.
-
-        ``prices`` are the price scale, and the $/MWh of lost load, or 0 if none may be shed.
-        """
-        price_scale, lost_load_price = prices
-        feeder_mw, limit_mw = formulation.affected_loads.compute_amounts(self._conditions.load_kw)
-        is_priced = self.exceeded_kinds[:2] if allowance else np.zeros(2, np.bool_)
-        if is_priced.any() and lost_load_price:  # Otherwise a shortage would buy the excess of a small lateral.
-            limit_mw = np.full_like(limit_mw, feeder_mw)
-        pricing = build_pricing(formulation, problem, self._limits, price_scale, (feeder_mw, limit_mw))
-        if allowance and self.exceeded_kinds[2]:
-            bounds = self._stated._replace(loading=self.compute_bounds(allowance).loading)
-            set_emergency_bounds(pricing, formulation, problem, bounds)
-        if not is_priced.any():
+        """Return the prices and bounds of a run. ``formulation`` may have confined loads."""
+        feeder_mw, _ = affected_mw = formulation.affected_loads.compute_amounts(self._conditions.load_kw)
+        pricing = build_pricing(formulation, problem, self._limits, price_scale, affected_mw)
+        if not (allowance and self.exceeded_kinds.any()):
             return pricing
-        return add_emergency_prices(pricing, is_priced, feeder_mw, lost_load_price * price_scale / problem.limit_weight)
+        bounds, is_priced = self.compute_bounds(allowance), self.exceeded_kinds[:2]
+        if allowance.reference_voltage or not is_priced.any():
+            set_emergency_bounds(pricing, formulation, problem, bounds)
+            return pricing
+        set_emergency_bounds(pricing, formulation, problem, self._stated._replace(loading=bounds.loading))
+        return add_emergency_prices(pricing, is_priced, feeder_mw)
 
     def formulate_constraints(self, allowance: Allowance) -> tuple[Formulation, FeederConditions]:
         """Return the feeder with its bounds in place of its normal limits."""
@@ -164,10 +168,18 @@ class EmergencyBounds:
             self._constrained[allowance] = formulation, conditions
         return self._constrained[allowance]
 
+    def stiffen_penalty(self, allowance: Allowance, problem: Problem) -> Problem:
+        """Return the diagnosis's ``problem`` with a penalty that the draws of larger neighbours cannot outweigh."""
+        options = problem.options.copy()
+        options["largest_limit_multiplier"] *= max(_SMALLEST_PENALIZED_MVA / self._formulation.size_mva, 1.0)
+        if allowance.reference_voltage and self.exceeded_kinds.any():
+            options["gross_violation"] = np.inf
+        return problem._replace(options=options)
+
     def revise_allowance(
         self, allowance: Allowance, formulation: Formulation, subproblem: Subproblem, *, is_rounding: bool
     ) -> Allowance:
-        """Return the allowance that the linearized iterate of ``subproblem`` calls for. That iterate is preserved.
+        """Return the allowance that the linearized iterate of ``subproblem`` calls for.
 
         A reference voltage needs the bus voltage nearly final, and the devices not yet fixed.
         """
@@ -178,38 +190,19 @@ class EmergencyBounds:
         voltage = self._find_avoidable_excess(formulation, subproblem, self.exceeded_kinds)
         return allowance._replace(reference_voltage=voltage)
 
-    def correct_devices(self, formulation: Formulation, subproblem: Subproblem) -> None:
+    def correct_devices(self, allowance: Allowance, formulation: Formulation, subproblem: Subproblem) -> None:
         """Fix the rounded devices at their standalone positions, if those give a smaller voltage excess.
 
         That excess has only a price, and a step of the master can leave a far higher one on the draw during rounding.
         """
-        kinds = self.exceeded_kinds & [True, True, False]
+        kinds = self.exceeded_kinds & [True, True, False] & (not allowance.reference_voltage)
         voltage = self._find_avoidable_excess(formulation, subproblem, kinds) if kinds.any() else 0.0
         if voltage and (state := self._solve_standalone(voltage)):
             fix_devices(subproblem, state.control[subproblem.first_ratio :].tolist())
 
-    def choose_diagnosis_voltage(self, allowance: Allowance, subproblem: Subproblem) -> float:
-        """A diagnosis has no prices, so after a shortage it asks for the most favourable ordinary voltage."""
-        is_low, is_high, _ = self.exceeded_kinds
-        if is_low == is_high or not _has_shortage_price(subproblem):
-            return allowance.reference_voltage
-        return self._voltages.highest if is_low else self._voltages.lowest
-
-    def has_excess_in_shortage(self, formulation: Formulation, subproblem: Subproblem) -> bool:
-        """Return whether a voltage is beyond its emergency limit, at a bus price that may have paid for that."""
-        if not (self.exceeded_kinds[:2].any() and _has_shortage_price(subproblem)):
-            return False
-        values = measure_limit_values(formulation, subproblem)
-        return bool(values.find_exceeded_kinds(self._stated, _TOLERANCE)[:2].any())
-
     def _find_avoidable_excess(self, formulation: Formulation, subproblem: Subproblem, kinds: BoolArray) -> float:
         """Return the rounded bus voltage if controls could reduce the largest excess of one of ``kinds``, else 0."""
-        values, state = measure_limit_values(formulation, subproblem), subproblem.export_state()
-        voltage = self._compare_with_standalone(values, float(subproblem.scalars["voltage"]), kinds)
-        subproblem.import_state(state)  # The standalone solves have overwritten it.
-        return voltage
-
-    def _compare_with_standalone(self, values: LimitValues, bus_voltage: float, kinds: BoolArray) -> float:
+        values, bus_voltage = measure_limit_values(formulation, subproblem), float(subproblem.scalars["voltage"])
         voltage = ALLOWANCE_MARGIN_PU * round(bus_voltage / ALLOWANCE_MARGIN_PU)
         if not self._ordinary_values:
             return 0.0

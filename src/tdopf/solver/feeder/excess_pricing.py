@@ -8,7 +8,6 @@ from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.emergency_limits import (
     OVERLOAD_DISCOUNT,
     OVERLOAD_UNIT,
-    VOLTAGE_DISCOUNT_FACTOR,
     VOLTAGE_EXCESS_UNIT_PU,
     EmergencyLimits,
     LimitValues,
@@ -22,7 +21,6 @@ from tdopf.solver.feeder.model.formulation import Formulation
 # Where it is priced, an excess of an emergency limit has these multiples of a normal one's price and discount.
 _EMERGENCY_PRICE_FACTOR, _EMERGENCY_DISCOUNT_FACTOR = 10.0, 8.0
 _SMALLEST_EMERGENCY_MW = 0.5  # A smaller feeder's emergency limit has this price, so that it outweighs normal limits.
-_HELD_COST_FACTOR = 1e13  # A group at this multiple of a normal group's price is never exceeded.
 
 
 class ExcessPricing(NamedTuple):
@@ -75,29 +73,12 @@ def build_standalone_pricing(
     return ExcessPricing(np.concatenate((normal, emergency)), table)
 
 
-def compute_equivalent_load(feeder_mw: float) -> float:
-    """Return the MW of lost load that cost as much as 1 pu of a feeder's emergency excess in a shortage.
-
-    That is more than the draws that a lower bus voltage saves, and less than what must be shed to raise it.
-    """
-    return max(100 * feeder_mw, 300 * min(feeder_mw / _SMALLEST_EMERGENCY_MW, 1.0))
-
-
-def add_emergency_prices(
-    pricing: ExcessPricing, is_priced: BoolArray, feeder_mw: float, lost_load_price: float
-) -> ExcessPricing:
-    """Price the lower and the upper emergency voltage limits, as ``is_priced`` selects.
-
-    ``lost_load_price`` is per MW in the unit of the groups' costs, and 0 unless the run may shed load.
-    """
-    voltage, emergency = pricing.groups[0], pricing.groups.copy()
-    emergency["unit_cost"] = _HELD_COST_FACTOR * voltage["unit_cost"]
-    cost = _EMERGENCY_PRICE_FACTOR * voltage["unit_cost"] * max(_SMALLEST_EMERGENCY_MW / feeder_mw, 1.0)
-    discount = _EMERGENCY_DISCOUNT_FACTOR * voltage["largest_discount"]
-    if lost_load_price:  # An equal excess of all voltages, or of 64 of them, has the full price.
-        cost = compute_equivalent_load(feeder_mw) * VOLTAGE_EXCESS_UNIT_PU * lost_load_price
-        discount = min(voltage["largest_discount"] / VOLTAGE_DISCOUNT_FACTOR, _EMERGENCY_DISCOUNT_FACTOR)
-    emergency["unit_cost"][:2][is_priced], emergency["largest_discount"][:2] = cost, discount
+def add_emergency_prices(pricing: ExcessPricing, is_priced: BoolArray, feeder_mw: float) -> ExcessPricing:
+    """Price the lower and the upper emergency voltage limits, as ``is_priced`` selects."""
+    emergency = pricing.groups.copy()
+    emergency["is_constraint"] = np.append(~is_priced, True)
+    emergency["unit_cost"] *= _EMERGENCY_PRICE_FACTOR * max(_SMALLEST_EMERGENCY_MW / feeder_mw, 1.0)
+    emergency["largest_discount"] *= _EMERGENCY_DISCOUNT_FACTOR
     return pricing._replace(groups=np.concatenate((pricing.groups, emergency)))
 
 

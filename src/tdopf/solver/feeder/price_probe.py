@@ -28,7 +28,7 @@ def probe_multipliers(formulation: Formulation, subproblem: Subproblem) -> Multi
     state, gradient = subproblem.export_state(), _predict_voltage_gradient(subproblem)
     unshifted_step = _compute_multiplier_step(subproblem, gradient)
     problem = subproblem.problem._replace(controls=subproblem.problem.controls.copy())
-    _tighten_bounds(problem.controls[: subproblem.first_ratio])
+    _tighten_bounds(problem.controls[: subproblem.shed_index])
     shifted = Subproblem(formulation, problem, subproblem.price_scale, subproblem.pricing)
     shifted.import_state(state)
     linearize_system(shifted.arrays, float(shifted.scalars["regularization"]), False)

@@ -29,7 +29,7 @@ def list_relaxed_ders(ders: Ders, subproblem: Subproblem, conditions: FeederCond
     """Describe each DER that is outside its bounds in ``conditions``, as ``relax_var_thresholds`` permits."""
     if not (ders.rules.q_start_kw.any() or ders.rules.q_full_kw.any()):
         return ()
-    p_kw, q_kvar = 1e3 * subproblem.control[: subproblem.first_ratio].reshape(-1, 2).T
+    p_kw, q_kvar = 1e3 * subproblem.control[: subproblem.shed_index].reshape(-1, 2).T
     tolerance_kva = subproblem.options.feasibility_tolerance * ders.rating_kva
     is_curtailed = (conditions.der_p_min_kw > 0) & (p_kw < conditions.der_p_min_kw - tolerance_kva)
     has_q = (conditions.der_q_min_kvar == conditions.der_q_max_kvar) & (abs(q_kvar) > tolerance_kva)

@@ -37,7 +37,7 @@ def solve_power_flow(
 ) -> StandaloneState | None:
     """Return the power flow at ``control``, or with idle DERs and the present device settings; None if it diverges."""
     problem = formulation.build_problem(conditions, 0.0)
-    subproblem, controls = Subproblem(formulation, problem, 0.0), problem.controls
+    subproblem, controls = Subproblem(formulation, problem, 0.0, is_standalone=True), problem.controls
     if control is None:
         hold_devices(subproblem, list_device_ranges(formulation, conditions))
         control = np.clip(0.0, controls["lower"], controls["upper"])
@@ -63,8 +63,9 @@ def minimize_excesses(
         device_operation_cost=0.0,
     )
     problem = formulation.build_problem(conditions, _PRICE_SCALE)
-    pricing = build_standalone_pricing(formulation, problem, limits, _PRICE_SCALE)
-    subproblem = Subproblem(formulation, problem, _PRICE_SCALE, pricing)
+    # The duals are per MVA, and the damping limits how fast they can grow.
+    pricing = build_standalone_pricing(formulation, problem, limits, _PRICE_SCALE * min(formulation.size_mva, 1.0))
+    subproblem = Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
     subproblem.start_cold(voltage, 0j, options.standalone_barrier)
     revise_pricing(subproblem.arrays, Revision.START.value)
     linearize_iterate(subproblem.arrays)

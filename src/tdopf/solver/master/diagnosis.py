@@ -110,12 +110,12 @@ def diagnose_case(
     find_certificate = partial(_find_certificate, iterate, observe, ignores_feeder_limits=ignores_feeder_limits)
     if not (certificate := find_certificate(stage, dispatch)):
         return None
-    is_unreachable = (iterate.diagnosis_voltages > 0) & (
+    is_unreachable = (iterate.supply_voltages > 0) & (
         certificate.feeder_violations > iterate.options.feasibility_tolerance
     )
     if is_unreachable.any():  # A feeder that is beyond its emergency limits by itself gets the best voltage there is.
         voltages = iterate.master.voltage[iterate.attachment.bus_index]
-        iterate.diagnosis_voltages = np.where(is_unreachable, voltages, iterate.diagnosis_voltages)
+        iterate.supply_voltages = np.where(is_unreachable, voltages, iterate.supply_voltages)
         if not (certificate := find_certificate(stage, dispatch)):
             return None
     options, verdict = iterate.options, _build_verdict(iterate, certificate)
@@ -317,7 +317,7 @@ def add_independent_causes(
                 ),
             )
             iterate.assumes_collapse = previous.assumes_collapse
-            iterate.diagnosis_voltages = previous.diagnosis_voltages
+            iterate.supply_voltages = previous.supply_voltages
             certificate = _find_certificate(
                 iterate, observe, "further_causes", verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits
             )

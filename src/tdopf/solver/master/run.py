@@ -16,12 +16,13 @@ from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.recovery import has_new_negative_prices
 from tdopf.solver.master.shortage import continue_with_shortage, exceeds_shortage_prices, has_shortage_prices
+from tdopf.solver.master.supply_voltages import bound_deepened_excesses, propose_supply_voltages, revoke_shortage_terms
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.protocol import DevicePolicy, Reply
+from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.start import mirror_dispatch
 
-SECOND_START = "second_start"
+SECOND_START, _WITHOUT_SHEDDING = "second_start", "without_shedding"
 
 
 class Run(NamedTuple):
@@ -39,22 +40,45 @@ class Run(NamedTuple):
 def complete_run(iterate: CoupledIterate, run: Run) -> None:
     """Move the started ``iterate`` to an optimum, with a shortage if its prices call for one."""
 
-    def create_monitor() -> InfeasibilityMonitor | None:
-        return InfeasibilityMonitor(run.options) if run.is_first else None
+    def follow_path(is_interrupted: Callable[[CoupledIterate], bool] | None = None) -> None:
+        monitor = InfeasibilityMonitor(run.options) if run.is_first else None
+        follow_central_path(iterate, run.options, run.observe, monitor, is_interrupted, run.revise)
 
     if (policy := run.shortage) and not iterate.problem.shortage:
-        follow_central_path(iterate, run.options, run.observe, create_monitor(), has_shortage_prices, run.revise)
-        is_short = has_shortage_prices(iterate) or _has_excess_in_shortage(iterate)
-        if not (is_short or exceeds_shortage_prices(iterate, policy)):
-            return
+        follow_path(has_shortage_prices)
+        if has_shortage_prices(iterate) or exceeds_shortage_prices(iterate, policy):
+            propose_supply_voltages(iterate)
+            continue_with_shortage(iterate, policy, run.device_policies, run.start_operation)
+            follow_path()
+    else:
+        follow_path()
+    while bound_deepened_excesses(iterate):
         continue_with_shortage(iterate, policy, run.device_policies, run.start_operation)
-    follow_central_path(iterate, run.options, run.observe, create_monitor(), revise=run.revise)
-    if run.is_first and not policy and _has_excess_in_shortage(iterate):
-        raise ConvergenceError("did not converge: the solution may cover a deficit with an emergency excess")
+        follow_path()
 
 
-def _has_excess_in_shortage(iterate: CoupledIterate) -> bool:
-    return bool(iterate.replies[:, Reply.HAS_EXCESS_IN_SHORTAGE].any())
+def compare_without_shedding(iterate: CoupledIterate, run: Run) -> None:
+    """If the converged ``iterate`` sheds load or bounds excesses where no bus is short, try it without that.
+
+    The price of a first excess can exceed that of the load which causes it, but only money justifies shedding.
+    """
+    if (terms := revoke_shortage_terms(iterate)) is None:
+        return
+    first, (iterate.supply_voltages, has_shortage) = iterate.save_solution(), terms
+    if not has_shortage:
+        iterate.full_problem = iterate.full_problem.forbid_shortage()
+    options = replace(run.options, iteration_limit=run.options.search_iteration_limit, restoration_limit=0)
+    with suppress(ConvergenceError):
+        # With larger costs, the price of a first excess looks like a sign of infeasibility.
+        weights = ObjectiveWeights(options.scarcity_cost_weight)
+        iterate.start(options.cold_barrier, None, weights, run.device_policies, None, Operation.RESTART)
+        follow_central_path(iterate, options, run.observe, InfeasibilityMonitor(options), revise=run.revise)
+        loss = iterate.compute_objective() - first.compute_objective()
+        if loss < options.dual_tolerance * abs(first.compute_objective()) and not bound_deepened_excesses(iterate):
+            iterate.path.record_stage(_WITHOUT_SHEDDING, Outcome.CONVERGED)
+            return
+    iterate.restore_solution(first)
+    iterate.path.record_stage(_WITHOUT_SHEDDING, Outcome.REJECTED)
 
 
 def needs_second_start(iterate: CoupledIterate, warm: MasterIterate | None) -> bool:

@@ -50,11 +50,11 @@ def choose_shortage_weight(iterate: CoupledIterate, policy: ShortagePolicy) -> f
 
 
 def continue_with_shortage(
-    iterate: CoupledIterate, policy: ShortagePolicy, policies: Sequence[DevicePolicy], operation: Operation
+    iterate: CoupledIterate, policy: ShortagePolicy | None, policies: Sequence[DevicePolicy], operation: Operation
 ) -> None:
-    """Recenter the running ``iterate`` in the problem with the priced variables of ``policy``."""
+    """Recenter the running ``iterate`` in the problem with the priced variables of ``policy``, if any."""
     options, master = iterate.options, iterate.master
-    weight = min(choose_shortage_weight(iterate, policy), iterate.weights.cost)
+    weight = min(choose_shortage_weight(iterate, policy) if policy else 1.0, iterate.weights.cost)
     ratio, barrier = weight / iterate.weights.cost, max(iterate.barrier, options.shortage_barrier)
     stored = export_iterate(iterate.problem, replace(master, y=ratio * master.y, z=ratio * master.z))
     problem = iterate.permit_shortage(policy)

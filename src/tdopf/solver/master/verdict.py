@@ -22,8 +22,8 @@ from tdopf.solver.master.diagnosis import (
 from tdopf.solver.master.failure import Failure
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.shortage import has_surplus_prices
+from tdopf.solver.master.supply_voltages import propose_supply_voltages
 from tdopf.solver.master.tolerance_gap import is_marginal_violation, is_violation_within_mismatch, tighten_diagnosis
-from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.power_base import STANDARD_BASE_MVA, convert_to_base
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
@@ -43,6 +43,7 @@ class Diagnosis:
     ) -> None:
         self.feasible_point: MasterPoint | None = None
         self.verdict: Verdict | None = None
+        self._supply_voltages = iterate.supply_voltages  # Those of the last search, after which a run can add more.
         self.dispatch: FloatArray | None = None  # Near which the next cold run starts.
         self._iterate, self._observe, self._has_priced_limits = iterate, observe, has_priced_limits
         self._shortage = shortage
@@ -56,11 +57,14 @@ class Diagnosis:
         iterate, self.dispatch = self._iterate, failure.mirrored_dispatch
         if not has_surplus_prices(iterate):
             iterate.permit_shortage(self._shortage)
-        iterate.diagnosis_voltages = np.nan_to_num(iterate.replies[:, Reply.DIAGNOSIS_VOLTAGE])
-        if not self._is_started:
+        propose_supply_voltages(iterate)
+        has_new_bounds = not np.array_equal(iterate.supply_voltages, self._supply_voltages)
+        if not self._is_started or (has_new_bounds and self.feasible_point):
+            self.feasible_point = None
             self._is_started, self._first_dispatch = True, self.dispatch
             self._failing_names = list(compress(iterate.attachment.feeder_names, failure.is_failing))
             self._execute_search(self._diagnose_failure)
+            self._supply_voltages = iterate.supply_voltages
 
     def build_error(self, last_error: ConvergenceError, *, has_devices: bool) -> SolveError:
         """Return the error of a solve in which no run has converged. No run may follow."""
@@ -152,5 +156,5 @@ def _convert_to_standard_base(own: CoupledIterate, shortage: ShortagePolicy | No
     bus_numbers = network.buses.number[own.attachment.bus_index].tolist()
     problem = MasterProblem(network, own.options).permit_shortage(shortage)
     iterate = CoupledIterate(problem, Attachment(network, own.attachment.feeder_names, bus_numbers), own.pool, own.path)
-    iterate.diagnosis_voltages = own.diagnosis_voltages
+    iterate.supply_voltages = own.supply_voltages
     return iterate

@@ -1,5 +1,6 @@
 """What a feeder's control loop uses besides the arrays of ``layout``: its scalars, and memory for more inequalities."""
 
+from enum import IntEnum
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from tdopf.solver.feeder.kernels.layout import (
     REACH,
     Record,
     RecordArray,
+    get_shed_index,
     unpack_arrays,
 )
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
@@ -32,6 +34,7 @@ SCALARS = np.dtype(
             "monitored_count",
             "emergency_count",
             "lifts_jumps",
+            "shedding_status",
             "regularization_floor",
             "barrier",
             "softness",
@@ -63,6 +66,16 @@ SCALARS = np.dtype(
     align=True,
 )
 PADDING_ROW_COUNT = 1  # The sweep down stores a whole vector for each row of sensitivity columns.
+
+
+class SheddingStatus(IntEnum):
+    """The shed fraction is free at the odd values. The status only rises during a run, so it cannot cycle."""
+
+    UNUSED = 0
+    PERMITTED = 1
+    WITHDRAWN = 2
+    PERMITTED_AGAIN = 3
+    DISCOUNTED = 5  # The price of a first excess has paid for shed load, so the excesses have their whole discount.
 
 
 class Context(NamedTuple):
@@ -124,7 +137,7 @@ def get_response(arrays: PackedArrays) -> tuple[FloatArray, FloatArray, FloatArr
 @compile_inline
 def get_first_ratio(arrays: PackedArrays) -> int:
     """Return the index of the first device's control."""
-    return 2 * (len(unpack_arrays(arrays)[0].der_offset) - 1)
+    return get_shed_index(arrays) + 1
 
 
 @compile_subroutine

@@ -29,7 +29,7 @@ from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, co
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import accumulate_sum
 
-KIND_COUNT = 3  # Lower voltage, upper voltage and current limits.
+LOWER_VOLTAGE, UPPER_VOLTAGE, CURRENT_LIMIT = range(KIND_COUNT := 3)
 # The normal limits of each kind, then the emergency limits. Without those groups, they are constraints.
 GROUP_COUNT = 2 * KIND_COUNT
 GROUP = np.dtype(
@@ -40,6 +40,7 @@ GROUP = np.dtype(
         ("smallest_unit", np.float64),  # A first excess is sized for a limit with this unit. It may be infinite.
         ("start", np.int32),  # The group's inequalities.
         ("end", np.int32),
+        ("is_constraint", np.bool_),  # Its band stays 0, whatever its duals.
     ],
     align=True,
 )
@@ -114,6 +115,8 @@ def write_pricing(arrays: PackedArrays, groups: RecordArray, limit_table: NDArra
 @compile_subroutine
 def _compute_relative_price(arrays: PackedArrays, group: Record) -> float:
     """Return the norm of the group's duals over its undiscounted price. Times the band, it is the excess's norm."""
+    if group.is_constraint:
+        return 0.0
     iterate, total = unpack_arrays(arrays)[2], 0.0
     dual, unit = iterate.dual[group.start : group.end], iterate.pricing[UNIT, group.start : group.end]
     for index in range(len(dual)):
@@ -186,12 +189,19 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
 
 
 @compile_subroutine
-def revise_bands(arrays: PackedArrays, groups: RecordArray, barrier: float, revision: int) -> bool:
-    """Move each group toward its cheapest band. Return whether an emergency limit needs monitoring."""
+def revise_bands(arrays: PackedArrays, groups: RecordArray, barrier: float, revision: int, is_discounted: bool) -> bool:
+    """Move each group toward its cheapest band. Return whether an emergency limit needs monitoring.
+
+    If ``is_discounted``, the excesses that shedding relieves have their largest discount from the first unit on.
+    """
     _, problem, iterate, linearization, _ = unpack_arrays(arrays)
-    for group in groups:
+    for kind, group in enumerate(groups):
         band, previous = _choose_band(arrays, group, barrier, revision), group.band
-        if band == previous or not math.isfinite(band):
+        if is_discounted and kind != UPPER_VOLTAGE and band < group.largest_discount**2:
+            band = group.largest_discount**2
+            if band != previous:
+                evaluate_inequalities(arrays)
+        if band == previous or group.is_constraint or not math.isfinite(band):
             continue
         group.band = 4.0 ** round(math.log2(band) / 2) if band > _SMALLEST_BAND else 0.0
         _apply_band(arrays, group)

@@ -7,9 +7,10 @@ after its substitution, so its blocks never leave the L1 cache.
 from tdopf.solver.feeder.kernels.assembly import assemble_row_limits, close_source, recover_row_limits
 from tdopf.solver.feeder.kernels.controls import assemble_ders, recover_ders
 from tdopf.solver.feeder.kernels.inequalities import assemble_port_limits, recover_port_limits
-from tdopf.solver.feeder.kernels.layout import unpack_arrays
+from tdopf.solver.feeder.kernels.layout import get_shed_index, unpack_arrays
 from tdopf.solver.feeder.kernels.limits import count_monitored
 from tdopf.solver.feeder.kernels.loads import assemble_loads
+from tdopf.solver.feeder.kernels.shedding import assemble_shedding, is_shedding_permitted, recover_shedding
 from tdopf.solver.feeder.kernels.sweeps import KernelAddresses, eliminate_chunk, substitute_chunk
 from tdopf.solver.feeder.kernels.transfers import condense_ratio, recover_ratio
 from tdopf.solver.linalg.compilation import compile_subroutine
@@ -19,9 +20,9 @@ from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative
 
 @compile_subroutine
 def factor_system(
-    arrays: PackedArrays, addresses: KernelAddresses, regularization: float
+    arrays: PackedArrays, addresses: KernelAddresses, regularization: float, is_by_shedding: bool
 ) -> tuple[bool, float, float, float, float]:
-    """Sweep up, after ``condense_inequalities`` and ``evaluate_loads``.
+    """Sweep up, after ``condense_inequalities`` and ``evaluate_loads``. See shedding.py for ``is_by_shedding``.
 
     Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, the controls'
     cost, and the balances' term of the Lagrangian.
@@ -45,6 +46,8 @@ def factor_system(
         upper_row_end, length = assemble_row_limits(arrays, start.cluster, upper_rows, upper_row_end, length)
         current_end, length = assemble_row_limits(arrays, start.cluster, currents, current_end, length)
         assemble_loads(arrays, start.load, end.load)
+        if is_by_shedding:
+            assemble_shedding(arrays, start.load, end.load)
         cost, der_error = assemble_ders(arrays, start.der, end.der, regularization)
         count, balance, network_error, chunk_cost = eliminate_chunk(
             addresses, first, arrays, start.cluster, end.cluster
@@ -61,7 +64,8 @@ def factor_system(
 @compile_subroutine
 def solve_sensitivities(arrays: PackedArrays, addresses: KernelAddresses, voltage: float, marginal: complex) -> None:
     """Sweep down, after ``factor_system``. Write the sensitivity columns and ``Workspace.response``."""
-    network = unpack_arrays(arrays)[0]
+    network, _, _, linearization, _ = unpack_arrays(arrays)
+    linearization.controls[get_shed_index(arrays)][:] = 0.0
     lower_start, upper_start = 0, count_monitored(arrays, len(network.voltage_scale))
     close_source(arrays, voltage, marginal)
     for index in range(1, len(network.chunks)):
@@ -73,4 +77,6 @@ def solve_sensitivities(arrays: PackedArrays, addresses: KernelAddresses, voltag
         lower_start = recover_port_limits(arrays, 0, end.voltage, lower_start)
         upper_start = recover_port_limits(arrays, 1, end.voltage, upper_start)
         recover_ders(arrays, start.der, end.der)
+        if is_shedding_permitted(arrays):
+            recover_shedding(arrays, start.load, end.load)
     recover_row_limits(arrays)

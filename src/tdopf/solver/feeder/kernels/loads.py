@@ -21,7 +21,14 @@ import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.feeder.kernels.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, unpack_arrays
+from tdopf.solver.feeder.kernels.layout import (
+    MULTIPLIER,
+    VOLTAGE,
+    RecordArray,
+    compute_dot,
+    get_shed_index,
+    unpack_arrays,
+)
 from tdopf.solver.feeder.kernels.ports import add_port_current, get_port_value, read_port
 from tdopf.solver.linalg.compilation import (
     compile_inline,
@@ -257,7 +264,7 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
         )
         for order in range(3):
             set_complex(admittances, 6 * index + 2 * order, admittance[order])
-    return jump_distance, kink_error
+    return jump_distance, kink_error * (1 - iterate.control[get_shed_index(arrays)])
 
 
 @compile_subroutine
@@ -271,6 +278,7 @@ def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
         work.admittances,
         work.blocks,
     )
+    served = 1 - iterate.control[get_shed_index(arrays)]
     for position in range(end - 1, start - 1, -1):
         keep_loop_rolled()
         ahead = order.flat[max(position - 2 * _PREFETCH_DISTANCE, 0)]
@@ -279,7 +287,11 @@ def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
         prefetch_element(values, 6 * ahead + 5)
         port, first = read_port(ports, order.flat[position]), 6 * order.flat[position]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
-        admittance = get_complex(values, first), get_complex(values, first + 2), get_complex(values, first + 4)
+        admittance = (
+            scale_complex(served, get_complex(values, first)),
+            scale_complex(served, get_complex(values, first + 2)),
+            scale_complex(served, get_complex(values, first + 4)),
+        )
         add_port_current(blocks, port, voltage, multiplier, admittance)
 
 

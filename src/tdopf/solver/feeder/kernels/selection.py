@@ -1,6 +1,6 @@
 """Changes of an iterate's set of inequalities. Each discards the linearization."""
 
-from tdopf.solver.feeder.kernels.context import get_context, get_scalars, resize_inequalities
+from tdopf.solver.feeder.kernels.context import SheddingStatus, get_context, get_scalars, resize_inequalities
 from tdopf.solver.feeder.kernels.excesses import Revision, revise_bands, write_pricing
 from tdopf.solver.feeder.kernels.inequalities import evaluate_inequalities
 from tdopf.solver.feeder.kernels.layout import EMERGENCY_GAP, INEQUALITIES_PER_CONTROL, REACH, SOFTNESS, unpack_arrays
@@ -103,5 +103,6 @@ def _add_emergency_limits(arrays: PackedArrays) -> bool:
 def revise_pricing(arrays: PackedArrays, revision: int) -> None:
     """Adapt the bands to the excesses, and add the emergency limits that could bind."""
     groups, barrier = get_context(arrays).groups, get_scalars(arrays).barrier
-    while revise_bands(arrays, groups, barrier, revision) and _add_emergency_limits(arrays):
+    is_discounted = get_scalars(arrays).shedding_status == SheddingStatus.DISCOUNTED.value
+    while revise_bands(arrays, groups, barrier, revision, is_discounted) and _add_emergency_limits(arrays):
         revision = min(revision, Revision.RAISE.value)

@@ -28,6 +28,7 @@ from tdopf.solver.feeder.kernels.layout import (
     Record,
     RecordArray,
     compute_stride,
+    get_shed_index,
     unpack_arrays,
 )
 from tdopf.solver.linalg.blocks import add_row_pair
@@ -62,8 +63,8 @@ _TILE = make_size(2 * TILE_CONDUCTOR_COUNT)
 
 @compile_inline
 def get_ratio_change(arrays: PackedArrays, cluster: Record) -> float:
-    network, _, iterate, _, _ = unpack_arrays(arrays)
-    return iterate.control.flat[2 * len(network.der_order) + cluster.device] if cluster.device >= 0 else 0.0
+    iterate = unpack_arrays(arrays)[2]
+    return iterate.control.flat[get_shed_index(arrays) + 1 + cluster.device] if cluster.device >= 0 else 0.0
 
 
 @compile_inline
@@ -308,7 +309,7 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
     network, problem, iterate, _, work = unpack_arrays(arrays)
     transfers, controls, point = network.transfers, problem.controls, iterate.point
     blocks, couplings, pivots, rows = work.blocks, work.couplings, work.pivots, work.rows
-    parent, index = network.clusters[cluster.parent], 2 * len(network.der_order) + cluster.device
+    parent, index = network.clusters[cluster.parent], get_shed_index(arrays) + 1 + cluster.device
     size, stride = 2 * cluster.conductor_count, compute_stride(2 * cluster.conductor_count)
     # The first two rows are the derivatives of the branch's voltages and multipliers by the ratio. The other two are
     # their products with the stage's matrices.
@@ -358,7 +359,7 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
 def recover_ratio(arrays: PackedArrays, cluster: Record) -> None:
     """Compute the sensitivity columns of a stage's ratio, and write their effect on the branch to its block."""
     network, _, iterate, linearization, work = unpack_arrays(arrays)
-    parent, index = network.clusters[cluster.parent], 2 * len(network.der_order) + cluster.device
+    parent, index = network.clusters[cluster.parent], get_shed_index(arrays) + 1 + cluster.device
     point, blocks, size = iterate.point, work.blocks, 2 * cluster.conductor_count
     columns = recover_control(work, index, parent.block + 0, 2 * parent.conductor_count)
     store_static(linearization.controls, index * VECTOR_LENGTH, 0, columns)

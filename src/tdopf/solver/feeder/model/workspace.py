@@ -51,7 +51,7 @@ class Scratch(NamedTuple):
 class WorkspaceLayout(NamedTuple):
     views: dict[str, tuple[tuple[int, ...], int]]  # Each array's shape and byte offset in the buffer.
     length: int
-    cached_scratch: list[Scratch]  # In the buffer that was last used with this layout.
+    cached_scratch: dict[str, Scratch]  # By the buffer's name, in the thread that last used this layout.
 
 
 def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceLayout:
@@ -80,6 +80,7 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
         "admittances": (len(network.load_ports), 6),
         "slot_step": (slot_count,),
         "control_step": (control_count,),
+        "shedding_column": (control_count + 3 + limit_count + 2 * slot_count + 3 * PADDING_ROW_COUNT,),
         "factors": (int(compute_factor_lengths(network.clusters).sum()) + VECTOR_LENGTH,),
         "terms": (inequality_count, TERM_COUNT),
         "gradients": (limit_count, 3),
@@ -100,25 +101,29 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
     for name, shape in shapes.items():
         views[name] = shape, length * np.float64().itemsize
         length += _round_to_cache_lines(math.ceil(math.prod(shape) * np.dtype(_DTYPES.get(name)).itemsize / 8))
-    return WorkspaceLayout(views, length, [])
+    return WorkspaceLayout(views, length, {})
 
 
-def get_scratch(layout: WorkspaceLayout) -> Scratch:
-    """Return views of the thread's buffer, whose contents last only until another feeder is evaluated."""
-    if len(getattr(_thread_state, "buffer", ())) < layout.length:
+def get_scratch(layout: WorkspaceLayout, *, is_standalone: bool = False) -> Scratch:
+    """Return views of the thread's buffer, whose contents last only until another feeder is evaluated.
+
+    Standalone solves have a second buffer, because they occur in the middle of their feeder's command.
+    """
+    name, cache = "standalone_buffer" if is_standalone else "buffer", layout.cached_scratch
+    if len(getattr(_thread_state, name, ())) < layout.length:
         memory = np.zeros(max(layout.length, _MINIMUM_BUFFER_LENGTH) + _CACHE_LINE_LENGTH)
-        _thread_state.buffer = memory[-memory.ctypes.data // memory.itemsize % _CACHE_LINE_LENGTH :]
-    buffer, cache = _thread_state.buffer, layout.cached_scratch
-    if not cache or cache[0].work.blocks.base is not buffer.base:
+        setattr(_thread_state, name, memory[-memory.ctypes.data // memory.itemsize % _CACHE_LINE_LENGTH :])
+    buffer = getattr(_thread_state, name)
+    if name not in cache or cache[name].work.blocks.base is not buffer.base:
         views: dict[str, Any] = {
-            name: np.ndarray(shape, _DTYPES.get(name), buffer, offset) for name, (shape, offset) in layout.views.items()
+            key: np.ndarray(shape, _DTYPES.get(key), buffer, offset) for key, (shape, offset) in layout.views.items()
         }
         views["slack"], views["dual"], views["values"] = views["inequality_buffer"]
         views["monitored"], views["emergency_rows"] = views["index_buffer"]
         views["pricing"], views["limits"] = views["pricing_buffer"][None], views["column_buffer"]
         parts: list[Any] = [each._make(map(views.get, each._fields)) for each in (Iterate, Linearization, Workspace)]
-        cache[:] = [Scratch._make([*parts, tuple(views[name] for name in Context._fields if name in views)])]
-    return cache[0]
+        cache[name] = Scratch._make([*parts, tuple(views[key] for key in Context._fields if key in views)])
+    return cache[name]
 
 
 def _round_to_cache_lines(length: int) -> int:
