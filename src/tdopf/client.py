@@ -30,6 +30,7 @@ from tdopf.api.freshness import CaseFile, add_freshness, get_freshness
 from tdopf.api.gateways import GatewayPool, decode_reply, format_path
 from tdopf.api.preconditions import Precondition, Repetition, has_retention_period
 from tdopf.api.result import Result
+from tdopf.api.tables import Series
 from tdopf.model.forecast_time import format_revision
 
 if TYPE_CHECKING:
@@ -183,8 +184,16 @@ class Client:
         query = {"time": forecast_time and _format_case_id(forecast_time), **_create_study_query(deadline)}
         return self._send_table(grid, "POST", format_path("grids", grid, "studies"), forecast, query)
 
-    def replay_case(self, grid: str, case_id: CaseId, *, deadline: float | None = None) -> types.Case:
-        """Solve a stored case again as a study, on its own model version and from its own initial state."""
+    def replay_case(
+        self, grid: str, case_id: CaseId, *, forecast: "ForecastTable | None" = None, deadline: float | None = None
+    ) -> types.Case:
+        """Solve a stored case again as a study, on its own model version and from its own initial state.
+
+        ``forecast`` replaces its whole table, which ``read_forecast`` returns.
+        """
+        if forecast is not None:
+            path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "studies")
+            return self._send_table(grid, "POST", path, forecast, _create_study_query(deadline))
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "replays")
         return self._gateways.request_json(
             "POST",
@@ -363,6 +372,11 @@ class Client:
         path = format_path("grids", grid, "results", _format_case_id(case_id))
         info = self._gateways.request_json("GET", path, types.ResultInfo)
         return Result(self._gateways, add_freshness(info, freshness))
+
+    def get_series(self, grid: str, element: str, start: str | datetime, end: str | datetime) -> Series:
+        """Return the values of an ``element``, such as bus.7 or feeder.NAME, in each result of a range of times."""
+        query: dict[str, object] = {"element": element, "start": _format_case_id(start), "end": _format_case_id(end)}
+        return self._gateways.request_json("GET", format_path("grids", grid, "series"), Series, query=query)
 
     def get_progress(self, grid: str, case_id: CaseId | None = None) -> types.Progress:
         """Return the iterations of ``case_id`` while it runs; by default, of a running case or the last one."""

@@ -69,6 +69,14 @@ def test_invalid_row_is_refused_by_name(tmp_path, rows, message):
         parse_rows(read_two_bus_grid(tmp_path, FIELDS), rows)
 
 
+@pytest.mark.parametrize("rows", ["p_min_mw\ngen.3,1", "p_mw\ndcline.1,1", "setting\nbranch.1,1", "scale\nshunt.2,1"])
+def test_row_that_an_earlier_release_would_solve_is_refused_during_an_upgrade(tmp_path, rows):
+    index = build_grid_index(read_two_bus_grid(tmp_path, FIELDS).header, [])
+    parse_forecast(b"element,p_mw,in_service\ngen.3,1,\nbranch.1,,false", index, stored_version=3)
+    with pytest.raises(InputError, match="only once every host is upgraded"):
+        parse_forecast(f"element,{rows}".encode(), index, stored_version=3)
+
+
 def test_derived_dc_line_is_scaled_and_never_raised(tmp_path):
     fields = "mpc.dcline = [1 2 1 0 0 0 0 1 1 80 80 -40 -40 -9 9 4 0; 1 2 0 0 0 0 0 1 1 0 0 0 0 0 0 0 0];"
     index = build_grid_index(replace(read_two_bus_grid(tmp_path, fields).header, generator_labels=("",) * 3), [])

@@ -21,3 +21,12 @@ class TableRows(FreshnessFields, frozen=True):
     columns: tuple[ColumnInfo, ...]
     total_count: int
     rows: tuple[dict[str, Any], ...]
+
+
+class Series(Struct, frozen=True):
+    """One element's row of ``table`` in each result of a range of times, with a value for every one of ``columns``."""
+
+    element: str
+    table: str
+    columns: tuple[ColumnInfo, ...]
+    rows: tuple[dict[str, Any], ...]

@@ -71,12 +71,15 @@ def submit_study(
 @click.command("replay")
 @click.argument("grid")
 @click.argument("time")
+@click.option("--forecast", type=INPUT_FILE, help="A table that replaces the case's own.")
 @_deadline_option
 @_wait_option
 @pass_client
-def replay_case(client: "Client", grid: str, time: str, deadline: float, wait: bool, as_json: bool) -> None:
+def replay_case(
+    client: "Client", grid: str, time: str, forecast: Path | None, deadline: float, wait: bool, as_json: bool
+) -> None:
     """Solve the case for TIME again as a study, on its own model version and from its own initial state."""
-    _report_case(client, client.replay_case(grid, time, deadline=deadline), wait, as_json)
+    _report_case(client, client.replay_case(grid, time, forecast=forecast, deadline=deadline), wait, as_json)
 
 
 @click.command("status")

@@ -38,6 +38,7 @@ COMMAND_SECTIONS = {
         "feeder": ("results:show_feeder", "Show the setpoints of one feeder."),
         "limits": ("results:show_binding_limits", "List the limits that bind in a result."),
         "table": ("results:show_table", "List the rows of any table of a result, such as its shed load."),
+        "series": ("results:show_series", "List one element's values over a range of times."),
         "branches": ("explanations:show_branch_flows", "List the most loaded branches."),
         "prices": ("explanations:show_bus_prices", "List bus prices by energy, loss and congestion."),
         "compare": ("explanations:compare_cases", "Compare the results of two cases."),

@@ -196,3 +196,19 @@ def _print_setpoints(setpoints: "FeederSetpoints", result: "Result") -> None:
     if setpoints.devices:
         click.echo()
         print_table(["Device", "Setting"], [[device.element, device.setting] for device in setpoints.devices])
+
+
+@click.command("series")
+@click.argument("grid")
+@click.argument("element")
+@click.option("--start", required=True, metavar="TIME", help="The first forecast time.")
+@click.option("--end", required=True, metavar="TIME", help="The last forecast time.")
+@pass_client
+def show_series(client: "Client", grid: str, element: str, start: str, end: str, as_json: bool) -> None:
+    """List the values of ELEMENT, such as bus.7, gen.3 or feeder.NAME, in each result of GRID in a range of times."""
+    series = client.get_series(grid, element, start, end)
+    if as_json:
+        print_json(series)
+        return
+    names = [column.name for column in series.columns if column.name != "forecast_time"]
+    print_table(names, [[row[name] for name in names] for row in series.rows])

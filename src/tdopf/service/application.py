@@ -30,6 +30,7 @@ from tdopf.service.handlers import (
     monitoring,
     requests,
     results,
+    series,
     tables,
     tokens,
 )
@@ -50,6 +51,7 @@ ROUTES = (
     *explanations.ROUTES,
     *results.ROUTES,
     *tables.ROUTES,
+    *series.ROUTES,
     *feeders.ROUTES,
     *cases.ROUTES,
     *batches.ROUTES,

@@ -113,7 +113,12 @@ def _describe_parameter(parameter: Parameter, schemas: Document) -> Document:
     if parameter.default not in (None, inspect.Parameter.empty):
         schema["default"] = parameter.default
     location = "path" if parameter.is_in_path else "query"
-    return {"name": parameter.name, "in": location, "required": parameter.is_in_path, "schema": schema}
+    return {
+        "name": parameter.name,
+        "in": location,
+        "required": parameter.default is inspect.Parameter.empty,
+        "schema": schema,
+    }
 
 
 def _describe_content(json_type: Any, media_types: Iterable[str], schemas: Document) -> Document:

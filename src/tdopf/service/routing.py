@@ -83,6 +83,8 @@ class Route:
                     arguments[parameter.name] = msgspec.convert(text, parameter.value_type, strict=False)
                 except msgspec.ValidationError as error:
                     raise InputError(f"parameter {parameter.name}={text!r} is invalid: {error}") from error
+            elif parameter.default is inspect.Parameter.empty:
+                raise InputError(f"parameter {parameter.name} is missing")
         if "body" in self.annotations:
             body = b"".join([chunk async for chunk in iterate_body(request, "the limit of JSON", _MAX_JSON_BODY_BYTES)])
             try:

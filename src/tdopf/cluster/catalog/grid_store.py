@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from datetime import datetime
 
 from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
@@ -223,8 +224,16 @@ class GridStore:
     ) -> list[CaseRecord]:
         prefix = keys.format_list_prefix(grid.name, studies=studies)
         start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
-        items = await read_checked_range(self._etcd, Get(start, get_prefix_end(prefix), limit))
-        end = items[-1].key if items and len(items) == limit else get_prefix_end(prefix)
+        return await self._read_case_range(grid, start, get_prefix_end(prefix), limit)
+
+    async def read_forecasts(self, grid: GridId, first: datetime, last: datetime, limit: int) -> list[CaseRecord]:
+        """Return up to ``limit`` forecasts whose sequence times are from ``first`` to ``last``, newest first."""
+        start, end = (keys.format_forecast_key(grid.name, time) for time in (last, first))
+        return await self._read_case_range(grid, start, end + "\0", limit)
+
+    async def _read_case_range(self, grid: GridId, start: str, end: str, limit: int) -> list[CaseRecord]:
+        items = await read_checked_range(self._etcd, Get(start, end, limit))
+        end = items[-1].key if items and len(items) == limit else end
         cases = await self.archive.read_cases(grid.name, start, end, limit)
         await self.check_exists(grid)
         cases = {item.key: json.decode(item.value, type=CaseRecord) for item in items} | cases

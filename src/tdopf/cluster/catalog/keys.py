@@ -62,7 +62,11 @@ def format_case_key(grid: str, case_id: str) -> str:
     if case_id.startswith(STUDY_ID_PREFIX):
         return f"{ROOT}studies/{grid}/{case_id}"
     time, revision = parse_revision(case_id)
-    return format_list_prefix(grid, studies=False) + _format_descending(compute_sequence_time(time, revision or 0))
+    return format_forecast_key(grid, compute_sequence_time(time, revision or 0))
+
+
+def format_forecast_key(grid: str, sequence_time: datetime) -> str:
+    return format_list_prefix(grid, studies=False) + _format_descending(sequence_time)
 
 
 def format_list_key(case: CaseRecord) -> str:

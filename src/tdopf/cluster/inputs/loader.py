@@ -60,7 +60,14 @@ class InputLoader:
     async def validate_table(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
         """Return the warnings about ``table``, or raise ``InputError`` if it is no valid forecast for ``version``."""
         model = await self.load_model(version)
-        job = ParseJob(table, source, model.index, version.manifest.digest, returns_forecast=False)
+        job = ParseJob(
+            table,
+            source,
+            model.index,
+            version.manifest.digest,
+            returns_forecast=False,
+            stored_version=self._catalog.get_table_version(),
+        )
         reply = await self._parsers.parse_table(job)
         await self._check_limit_rows(model, reply.unchecked_overrides, source)
         return reply.warnings
@@ -68,7 +75,9 @@ class InputLoader:
     async def validate_submission(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
         """Like ``validate_table``, and keep the newest forecast, so that ``load_forecast`` does not parse it again."""
         model, ref = await asyncio.gather(self.load_model(version), asyncio.to_thread(compute_blob_ref, table))
-        parsing = asyncio.ensure_future(self._parse_forecast(model, table, source, TABLE_VERSION))
+        parsing = asyncio.ensure_future(
+            self._parse_forecast(model, table, source, TABLE_VERSION, self._catalog.get_table_version())
+        )
         self._submissions = {(version, ref, TABLE_VERSION): parsing}
         forecast = (await asyncio.shield(parsing)).forecast
         await self._check_limit_rows(model, list_unchecked_overrides(forecast), source)
@@ -124,9 +133,13 @@ class InputLoader:
         model, table = await asyncio.gather(self.load_model(version), self._blobs.get(ref))
         return await self._parse_forecast(model, table, _STORED_SOURCE, table_version)
 
-    async def _parse_forecast(self, model: LoadedModel, table: bytes, source: str, version: int) -> LoadedForecast:
+    async def _parse_forecast(
+        self, model: LoadedModel, table: bytes, source: str, version: int, stored_version: int = TABLE_VERSION
+    ) -> LoadedForecast:
         key = model.version.manifest.digest
-        job = ParseJob(table, source, model.index, key, returns_forecast=True, table_version=version)
+        job = ParseJob(
+            table, source, model.index, key, returns_forecast=True, table_version=version, stored_version=stored_version
+        )
         reply, digest = await asyncio.gather(
             self._parsers.parse_table(job), asyncio.to_thread(compute_forecast_digest, table)
         )

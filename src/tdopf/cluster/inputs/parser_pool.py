@@ -43,6 +43,7 @@ class ParseJob:
     index_key: str  # Equal keys stand for equal indexes.
     returns_forecast: bool
     table_version: int = TABLE_VERSION
+    stored_version: int = TABLE_VERSION  # See ``parse_forecast``.
 
 
 class _Parser:
@@ -62,7 +63,14 @@ class _Parser:
         self._index_keys = [*(key for key in self._index_keys if key != job.index_key), job.index_key]
         evicted_key = self._index_keys.pop(0) if len(self._index_keys) > _INDEXES_PER_PARSER else None
         request = ParseRequest(
-            job.index_key, has_index, evicted_key, job.source, job.table_version, job.returns_forecast, niceness
+            job.index_key,
+            has_index,
+            evicted_key,
+            job.source,
+            job.table_version,
+            job.returns_forecast,
+            niceness,
+            job.stored_version,
         )
         send_frame(self.connection, encode_value(request))
         if has_index:

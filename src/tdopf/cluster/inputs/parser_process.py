@@ -45,6 +45,7 @@ class ParseRequest(Struct, frozen=True):
     table_version: int
     returns_forecast: bool
     niceness: int
+    stored_version: int
 
 
 class ParseReply(Struct, frozen=True):
@@ -152,7 +153,7 @@ def _answer_request(connection: socket.socket, request: ParseRequest, index: Gri
     is_own_limit = False
     try:
         with limit_memory_growth(memory_limit) as is_own_limit:
-            forecast = parse_forecast(table, index, request.source, request.table_version)
+            forecast = parse_forecast(table, index, request.source, request.table_version, request.stored_version)
         reply = (
             ParseReply(forecast)
             if request.returns_forecast

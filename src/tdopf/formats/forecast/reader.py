@@ -60,7 +60,16 @@ from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.branch_loads import describe_disconnected_sources, remove_branch_loads, scale_branch_loads
 from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.converter_limits import check_converter_schedules
-from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
+from tdopf.model.element_index import (
+    DER_SECTION,
+    DEVICE_SECTION,
+    LIMITS_SECTION,
+    LOAD_SECTION,
+    ElementClass,
+    GridIndex,
+    index_grid,
+    select_class_columns,
+)
 from tdopf.model.forecast import (
     Forecast,
     OverrideTable,
@@ -140,11 +149,16 @@ def compute_forecast_digest(data: bytes) -> str:
 
 
 def parse_forecast(
-    data: bytes, index: GridIndex, source: str = "forecast", table_version: int = TABLE_VERSION
+    data: bytes,
+    index: GridIndex,
+    source: str = "forecast",
+    table_version: int = TABLE_VERSION,
+    stored_version: int = TABLE_VERSION,
 ) -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem.
 
-    The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``.
+    The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``. During an upgrade, a table
+    is checked by the newest rules but solved by those of ``stored_version``, so it must not need later ones.
     """
     header = index.header
     pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
@@ -155,6 +169,8 @@ def parse_forecast(
     )
     warnings = list(table.warnings)
     values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)
+    if stored_version <= SYNONYM_TABLE_VERSION:
+        _refuse_version_4_values(header.transmission, values, source)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
     network = _override_network(header, own, values, source, warnings)
     feeder_buses = list_connected_buses(header, feeders)
@@ -184,6 +200,16 @@ def parse_forecast(
         return forecast
     measured_mw = values["measured_p_mw"][index.list_generator_targets() - index.transmission_start]
     return apply_ramp_limits(replace(forecast, measured_mw=measured_mw), header, measured_mw)
+
+
+def _refuse_version_4_values(network: TransmissionNetwork, values: dict[str, FloatArray], source: str) -> None:
+    new_columns = dict.fromkeys((ElementClass.GEN, ElementClass.BRANCH), (*VERSION_4_VALUE_COLUMNS, "setting"))
+    problems = ProblemList(source)
+    for kind in (*new_columns, ElementClass.DCLINE, ElementClass.SHUNT):
+        for name, own_values in select_class_columns(network, values, kind).items():
+            if name in new_columns.get(kind, values) and not np.isnan(own_values).all():
+                problems.add(f"a {kind.name.lower()} row can have {name} only once every host is upgraded")
+    problems.raise_if_any()
 
 
 def _describe_feeder_outages(names: tuple[str, ...], feeders: OverrideTable) -> list[str]:

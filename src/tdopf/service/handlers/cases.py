@@ -22,7 +22,7 @@ from tdopf.api.types import (
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, GridDeletedError, NotFoundError
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
-from tdopf.cluster.catalog.records import GridId, GridRecord
+from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
 from tdopf.cluster.catalog.study_queue import check_repetition
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -199,8 +199,45 @@ async def replay_case(
         case = await gateway.catalog.accept_replay(
             grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
         )
+    return _describe_replay(case)
+
+
+@ROUTES.add(
+    "POST",
+    "/v1/grids/{grid}/forecasts/{time}/studies",
+    Access.SUBMIT,
+    status=202,
+    other_statuses=(409, 410, 413),
+    request_media_types=TABLE_MEDIA_TYPES,
+)
+async def replay_with_table(
+    gateway: Gateway,
+    request: web.Request,
+    grid: GridName,
+    time: CaseName,
+    deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
+    request_id: RequestId | None = None,
+    file_name: TableName = "forecast",
+) -> Case:
+    """Replay a finished case with another table, on the original's model version and from its initial state."""
+    received_at = await CLUSTER_CLOCK.confirm_time()
+    grid_id, case_id = await _resolve_case(gateway, grid, time)
+    async with receive_table(gateway, request) as table:
+        if case := await gateway.catalog.find_requested_study(grid_id, request_id):
+            original_id = (case.replay_of if time == LATEST else None) or case_id
+            check_repetition(case, await asyncio.to_thread(compute_blob_ref, table), original_id)
+            return _describe_replay(case)
+        record, original = await gateway.catalog.get_grid(grid_id), await gateway.catalog.get_case(grid_id, case_id)
+        forecast, warnings = await _validate_and_store(gateway, replace(record, model=original.model), table, file_name)
+    case = await gateway.catalog.accept_replay(
+        grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id, forecast=forecast
+    )
+    return _describe_replay(case, warnings)
+
+
+def _describe_replay(case: CaseRecord, warnings: tuple[str, ...] = ()) -> Case:
     warning = f"case {case.replay_of} never started, so its replay takes the initial state from the latest result"
-    return replace(describe_case(case), warnings=(warning,) if case.derives_initial_state else ())
+    return replace(describe_case(case), warnings=(*warnings, warning) if case.derives_initial_state else warnings)
 
 
 @ROUTES.add("POST", "/v1/grids/{grid}/studies", Access.SUBMIT, **_SUBMISSION)
