@@ -50,6 +50,7 @@ def test_lone_host_reports_a_result_that_it_lacks_and_refuses_the_former_hosts(t
         case, survivor = cluster.run(publish_results), cluster.get_host("c")
         cluster.get_host("a").kill_all()
         put_value(cluster, b"saved")
+        survivor.stop()  # It leaves a restart token with a host that the new cluster lacks.
         cluster.get_host("b").kill_all()
 
         report = take_over_cluster(survivor.path, stop_with_caller=True)

@@ -85,7 +85,7 @@ async def leave_tokens(directory: ClusterDirectory, rpc: RpcClient, member: Node
                 tokens, time.time(), lifetime_seconds, generation, fingerprint, log, evidence.applied_index
             )
             with directory.release_config_space():
-                write_durably(_get_record_path(data_directory), msgspec.json.encode(record))
+                write_durably(get_stop_record_path(data_directory), msgspec.json.encode(record))
             logger.info("left restart tokens", extra={"node": member.name, "holders": sorted(tokens)})
 
 
@@ -98,7 +98,9 @@ class OwnTokens:
         self._redeemer_id, self._load_time = uuid.uuid4().hex, time.monotonic()
         self._record: _StopRecord | None = None
         with suppress(OSError, msgspec.DecodeError):
-            self._record = msgspec.json.decode(_get_record_path(self._data_directory).read_bytes(), type=_StopRecord)
+            self._record = msgspec.json.decode(
+                get_stop_record_path(self._data_directory).read_bytes(), type=_StopRecord
+            )
         self.is_redeemable = self._record is not None
 
     def list_holders(self) -> tuple[str, ...]:
@@ -135,7 +137,7 @@ class OwnTokens:
         if self._record:
             self._record, self.is_redeemable = None, False
             with suppress(OSError):  # A remaining file only delays `cluster resume`.
-                remove_durably(_get_record_path(self._data_directory))
+                remove_durably(get_stop_record_path(self._data_directory))
 
 
 def hold_token(evidence: DiskEvidence, request: HoldRequest) -> str:
@@ -166,7 +168,7 @@ async def redeem_held_token(evidence: DiskEvidence, data_directory: Path, reques
     get_token().redeemer_id = request.redeemer_id
 
 
-def _get_record_path(data_directory: Path) -> Path:
+def get_stop_record_path(data_directory: Path) -> Path:
     return data_directory.with_name("restart-tokens.json")
 
 

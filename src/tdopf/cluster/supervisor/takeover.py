@@ -24,6 +24,7 @@ from tdopf.cluster.etcd.isolated import remove_other_members
 from tdopf.cluster.etcd.member_client import MemberClient
 from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.recovery_plan import Assurance
+from tdopf.cluster.etcd.restart_tokens import get_stop_record_path
 from tdopf.cluster.etcd.versions import read_data_version
 from tdopf.cluster.etcd.wal import list_segments, read_log_state
 from tdopf.cluster.runtime.context import ClusterContext
@@ -72,6 +73,7 @@ def take_over_cluster(
         issue_certificate(directory, directory, host_name, config.list_hostnames(host_name))
         asyncio.run(_make_sole_member(directory, member))
         remove_durably(directory.config_vote_path)
+        remove_durably(get_stop_record_path(get_data_directory(directory, member.name)))
         directory.write_config(config, replaces_edit=True)
     deadline = time.monotonic() + _SERVICE_RESTART_SECONDS
     while get_supervisor_pid(directory) is None and time.monotonic() < deadline:
