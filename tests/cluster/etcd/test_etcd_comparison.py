@@ -48,7 +48,7 @@ class ScriptedMembers:
         yield {"version": self._checksums[address] if address in self._flushed_addresses else 0}
 
     async def find_sources(self):
-        return await comparison.StoreComparer(Mock(), Mock(), self, self, lambda _: False).find_sources(self.peers)
+        return await comparison.StoreComparer(Mock(), Mock(), self, self, lambda _: False).find_sources(self.peers, 3)
 
 
 @pytest.fixture(autouse=True)

@@ -8,7 +8,7 @@ from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.config_exchange import adopt_newest_config
 from tdopf.cluster.supervisor.config_voter import ConfigVoter, read_vote
 from tdopf.cluster.supervisor.host import Supervisor
-from tdopf.cluster.supervisor.messages import VoteRequest
+from tdopf.cluster.supervisor.messages import SET_CERTIFICATE, VoteRequest
 from tdopf.filesystem.durability import write_durably
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from testbed.deployment import start_deployment
@@ -40,16 +40,13 @@ def test_host_with_a_full_disk_stores_a_vote_and_a_certificate(tmp_path, module_
 
     async def store_vote_and_certificate(context):
         await ConfigVoter(context).cast_vote(VoteRequest(context.config, ballot))
-        await Supervisor(context)._set_certificate(pem)
+        Supervisor(context)._get_handlers()[SET_CERTIFICATE](pem)
 
     with start_cluster(tmp_path, roles=["storage"]) as cluster:
         cluster.stop()
         ballot = read_vote(cluster.directory).promised_ballot + 7
         pem = cluster.directory.certificate_path.read_bytes() + b"\n"
-        with (
-            mock.patch(f"tdopf.cluster.supervisor.{module_name}.write_durably", write_to_full_disk),
-            mock.patch.object(Supervisor, "_reconcile_nodes"),
-        ):
+        with mock.patch(f"tdopf.cluster.supervisor.{module_name}.write_durably", write_to_full_disk):
             cluster.run(store_vote_and_certificate)
         assert read_vote(cluster.directory).promised_ballot == ballot
         assert cluster.directory.certificate_path.read_bytes() == pem
