@@ -25,16 +25,16 @@ def workload(tmp_path_factory):
     return grid, ForecastSeries(directory), OfferScenarios(grid.header.transmission, dispatch_mw, seed=12)
 
 
-def solve_forecasts(workload, scenario, secondary_cost_scale):
+def solve_forecasts(workload, scenario, secondary_cost_scale, *, carries_energy=False):
     """Return the summaries of two consecutive forecasts, each of which has passed the release check."""
     grid, series, scenarios = workload
     summaries = []
     with LocalSolver(set_secondary_cost_scale(grid, secondary_cost_scale), process_count=2) as solver:
         for interval in range(2):
             table = append_offers(series.build_table(interval), scenarios.compute_offers(scenario, interval))
-            files = solver.solve_forecast(
-                parse_forecast(add_stored_energy(encode_forecast_table(table), grid), solver.index)
-            )
+            data = encode_forecast_table(table)
+            data = data if carries_energy else add_stored_energy(data, grid)
+            files = solver.solve_forecast(parse_forecast(data, solver.index))
             summaries.append(json.loads(files[SUMMARY_FILE]))
     return summaries
 
@@ -45,6 +45,10 @@ def test_forecasts_converge_from_a_cold_and_a_warm_start(workload, scenario):
     assert [summary["warm_started"] for summary in summaries] == [False, True]
     assert max(summary["master_iterations"] for summary in summaries) <= 80
     assert all(summary["kkt_residual"] <= summary["max_kkt_residual"] <= 1e-4 for summary in summaries)
+
+
+def test_feeder_whose_controls_alternate_does_not_fail_the_warm_run(workload):
+    assert solve_forecasts(workload, "negative", 1.0, carries_energy=True)[1]["warm_started"]
 
 
 def test_secondary_costs_are_not_needed_to_converge(workload):
