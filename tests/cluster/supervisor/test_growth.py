@@ -2,9 +2,12 @@
 
 import asyncio
 import itertools
+import os
+import shutil
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.growth_plan import plan_replica_step
@@ -14,6 +17,7 @@ from tdopf.cluster.etcd.recovery_plan import MemberDisk, RecoveryBlockedError, p
 from tdopf.cluster.etcd.wal import LogPosition
 from tdopf.cluster.storage.group_call import GroupCall
 from tdopf.cluster.storage.messages import LocateReply, StorageError
+from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.growth import set_host_address, set_replica_count
 from tdopf.cluster.supervisor.messages import ClusterError
@@ -23,6 +27,7 @@ from tdopf.cluster.transport.method import UnavailableError
 from tdopf.model.errors import InputError
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from testbed.deployment import RunningDeployment, create_loopback_host, start_deployment
+from testbed.network import create_network
 
 
 def run_beside_writes(cluster, operation, expected_errors=()):
@@ -90,6 +95,17 @@ def test_address_that_the_host_lacks_and_a_host_that_cannot_reach_it_are_refused
         with pytest.raises(InputError, match="cluster set-address local ADDRESS"):
             cluster.run(lambda context: add_host(context, layout.parse_host("a=192.0.2.1"), 0))
         assert cluster.config == config
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
+def test_gateway_that_has_stayed_on_loopback_is_probed_through_its_host(tmp_path):
+    roles = (*INFRASTRUCTURE_ROLES, Role.GATEWAY)
+    with create_network("abc") as network, start_deployment(tmp_path, "abc", 0, roles, network=network) as cluster:
+        gateway = replace(cluster.config.get_node("gateway-0"), hostname="127.0.0.1")
+        cluster.run(lambda context: update_config(context, lambda config: layout.replace_nodes(config, [gateway])))
+        cluster.wait_until_ready(gateway.name, timeout=30)
+        cluster.stop_node(gateway.name)
+        assert cluster.run(lambda context: context.get_node_statuses([gateway])) == {gateway.name: None}
 
 
 def test_steps_are_valid_transitions_that_end_with_the_roles_of_a_new_cluster():

@@ -12,11 +12,11 @@ import aiohttp
 
 from tdopf.cluster.config.directory import ClusterDirectory, Tokens
 from tdopf.cluster.config.resolver import get_resolver_environment
-from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role, is_loopback
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.forwarded_reads import forward_read
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
+from tdopf.cluster.runtime.status import GET_STATUS, PROBE_GATEWAY, NodeStatus
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import Method, RpcError
@@ -68,6 +68,14 @@ class ClusterContext:
 
     async def probe_gateway(self, node: NodeConfig, path: str, timeout: float) -> int | None:
         """Return the HTTP status code of a GET of ``path``, or None without a response."""
+        host = self.config.get_host(node.host)
+        if len(self.config.hosts) == 1 or is_loopback(host.hostname) or not is_loopback(node.hostname):
+            return await self.probe_gateway_directly(node, path, timeout)
+        with suppress(RpcError):  # Only that host reaches the address.
+            return await self.rpc.call(host.address, PROBE_GATEWAY, (node.name, path, timeout), timeout=timeout) or None
+        return None
+
+    async def probe_gateway_directly(self, node: NodeConfig, path: str, timeout: float) -> int | None:
         url = self.config.get_gateway_url(node) + path
         try:  # The request carries no secret, so the certificate's issuer is irrelevant.
             async with (

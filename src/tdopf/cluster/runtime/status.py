@@ -1,4 +1,4 @@
-"""The status call that every node with an RPC port answers, and that of a host's certificates."""
+"""The status call that every node with an RPC port answers, and those that only supervisors answer for their hosts."""
 
 from types import NoneType
 from typing import Any
@@ -20,5 +20,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 GET_STATUS = Method("node.get_status", NoneType, NodeStatus)
+# Takes the name of a gateway on the supervisor's host, a path and a timeout. Returns the HTTP status code, or 0.
+PROBE_GATEWAY = Method("supervisor.probe_gateway", tuple[str, str, float], int)
 # Returns the Unix time at which each of the host's certificates expires, by its file name.
 GET_CERTIFICATE_EXPIRY = Method("supervisor.get_certificate_expiry", NoneType, dict[str, float])

@@ -22,7 +22,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
-from tdopf.cluster.runtime.status import GET_CERTIFICATE_EXPIRY
+from tdopf.cluster.runtime.status import GET_CERTIFICATE_EXPIRY, PROBE_GATEWAY
 from tdopf.cluster.runtime.token_replacement import (
     GET_TOKEN_REPLACEMENT,
     MIN_OBSOLETE_AGE_SECONDS,
@@ -156,6 +156,7 @@ class Supervisor:
             messages.SET_CERTIFICATE: partial(self._write_certificate, self._directory.certificate_path),
             messages.SET_AUTHORITY: partial(self._write_certificate, self._directory.authority_certificate_path),
             GET_CERTIFICATE_EXPIRY: lambda _: read_expiry_times(self._directory),
+            PROBE_GATEWAY: lambda request: self._probe_gateway(*request),
             GET_TOKEN_REPLACEMENT: lambda _: self._directory.has_token_replacement_record(),
             SET_TOKEN_REPLACEMENT: self._set_token_replacement,
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
@@ -201,6 +202,10 @@ class Supervisor:
                 is_obsolete = not await is_etcd_awaiting_token_replacement(self._context)
                 if is_obsolete and record_time == self._token_record_time:
                     await self._set_token_replacement(False)
+
+    async def _probe_gateway(self, node_name: str, path: str, timeout: float) -> int:
+        gateway = self._context.config.get_node(node_name)
+        return await self._context.probe_gateway_directly(gateway, f"/{path.lstrip('/')}", timeout) or 0
 
     def _write_certificate(self, path: Path, pem: bytes) -> None:
         with self._directory.release_config_space():
