@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.model.contingency import OperatingPoint, get_outage, list_outage_indices
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
@@ -172,3 +173,19 @@ def test_power_flow_with_other_reactive_limits_is_rejected(point, is_state_limit
     voltage_pu = solve_state(points[is_state_limited], BRANCH_OUTAGE)
     assert list_errors(points[is_state_limited], BRANCH_OUTAGE, voltage_pu) == set()
     assert list_errors(points[not is_state_limited], BRANCH_OUTAGE, voltage_pu) == {"q_balance"}
+
+
+def test_idle_island_is_lost_with_the_far_end_of_its_dc_line():
+    """Its converter rectifies a rounding error, so nothing supplies the island before the outage either."""
+    case = """function mpc = idle
+mpc.version = '2';
+mpc.baseMVA = 100;
+mpc.bus = [1 3 9 0 0 0 1 1 0 115 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 115 1 1.1 0.9; 3 3 0 0 0 0 1 1 0 115 1 1.1 0.9];
+mpc.gen = [1 0 0 50 -50 1 100 1 50 0];
+mpc.branch = [1 2 0.01 0.1 0 0 0 0 0 0 1 -60 60];
+mpc.gencost = [2 0 0 2 20 0];
+mpc.dcline = [3 2 1 0 0 0 0 1 1 -10 10 -5 5 -5 5 0 0];
+"""
+    point = solve_point(parse_matpower(case, "idle"))
+    point.solution.dc_line_power[0, :2] = 3e-12
+    assert_agreement(point)

@@ -101,8 +101,14 @@ def find_survivors(
         is_supplied = _find_supplied_parts(sources, is_available, part, load_mw, dropped)
         if child >= 0 and not is_supplied[kept]:
             is_supplied = _find_supplied_parts(sources, is_available, part, load_mw, kept)
-        for other in range(subtree):  # An island without a supply of its own loses nothing to another's outage.
-            is_supplied[other] |= other != island and not was_supplied[other]
+        # An island that had no supply before is lost only to its own outage, or when one of its sources stops.
+        is_idle = ~(was_supplied | is_supplied)
+        is_idle[island] = is_idle[subtree] = False
+        is_retained = is_supplied | is_idle
+        for source, partner in enumerate(sources.partner):
+            continues = is_available[source] and is_available[partner] and is_retained[part[partner]]
+            is_idle[part[source]] &= continues or not sources.in_service[source]
+        is_supplied |= is_idle
         for bus in range(len(in_service)):
             own_part = subtree if first <= forest.rank[bus] < end else forest.island[bus]
             is_energised[index, bus] = in_service[bus] & is_supplied[own_part]
