@@ -3,10 +3,12 @@
     python -m benchmarks.ablation run runs.jsonl --grids DIRECTORY --seeds 1 2 [--only NAME ...]
     python -m benchmarks.ablation run runs.jsonl --grids DIRECTORY --variants FILE --combinations 100
     python -m benchmarks.ablation report runs.jsonl
+    python -m benchmarks.ablation stages
 
 The first form runs every chain without a variant, and under each variant of variants.toml. Iteration counts are
 chaotic, so small effects need many runs. The second form gives each run a random subset of the variants, so that it
 informs about all of them; use it for many variants that are expected to be harmless.
+`stages` omits each start and search in turn, and lists the inputs of tests/fixtures/recovery that lose their outcome.
 """
 
 import argparse
@@ -21,6 +23,7 @@ from typing import Any
 
 from benchmarks.ablation.chains import prepare_grid, solve_chain
 from benchmarks.ablation.report import print_report, read_runs
+from benchmarks.ablation.stages import print_stage_report
 from benchmarks.ablation.workloads import Chain, list_full_chains, list_small_chains
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.options import DEFAULT_OPTIONS
@@ -72,6 +75,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("report").add_argument("paths", type=Path, nargs="+", metavar="OUTPUT")
+    commands.add_parser("stages")
     add_argument = commands.add_parser("run").add_argument
     add_argument("output", type=Path, help="each run is appended to this file as a line of JSON")
     add_argument("--grids", type=Path, required=True, help="keep the grids in this directory, and reuse them")
@@ -89,6 +93,8 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.command == "run":
         run_benchmark(arguments)
+    elif arguments.command == "stages":
+        print_stage_report()
     else:
         print_report(read_runs(arguments.paths))
 
