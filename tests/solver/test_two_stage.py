@@ -155,9 +155,9 @@ def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, 
     strategies = fail_attempts(monkeypatch, failure_count=100)
     with pytest.raises(ConvergenceError, match=r"^did not converge"):
         RecordingPool(grid).solve_grid()
-    first, tightened, feasible_start = strategies
-    assert tightened.voltage_radius_pu == feasible_start.voltage_radius_pu < first.voltage_radius_pu
-    assert feasible_start.dual_tolerance == DEFAULT_OPTIONS.retry_cost_factor * first.dual_tolerance
+    first, tightened, reweighted = strategies
+    assert tightened.voltage_radius_pu < reweighted.voltage_radius_pu == first.voltage_radius_pu
+    assert reweighted.dual_tolerance == DEFAULT_OPTIONS.retry_cost_factor * first.dual_tolerance
 
 
 def test_run_at_extreme_prices_scales_its_dual_tolerances_with_its_costs(grid, expected_objective, monkeypatch):

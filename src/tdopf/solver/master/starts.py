@@ -21,8 +21,8 @@ from tdopf.solver.transmission.iterate import MasterIterate
 class Start(StrEnum):
     WARM = auto()  # From the last published solution.
     COLD = auto()
-    TIGHTENED = auto()  # Cold, with shorter steps.
-    FEASIBLE_START = auto()  # Tightened, from the point that the diagnosis has found.
+    TIGHTENED = auto()  # With shorter steps, from the diagnosis's feasible point if there is one.
+    REWEIGHTED = auto()  # Cold, with the other cost weight.
     DEVICES_HELD = auto()  # Moves can also fail in the transmission network, where no feeder is identified.
     DEVICES_RELEASED = auto()  # Only the feeders that failed with their devices held may move them.
     LOADS_IN_BAND = auto()  # Cold, and continued after its failure with nearby loads confined to their band.
@@ -59,8 +59,6 @@ class Starts:
                 return False
             case Start.WARM:
                 return self.warm is not None
-            case Start.FEASIBLE_START:
-                return self._diagnosis.feasible_point is not None
             case Start.DEVICES_HELD | Start.DEVICES_RELEASED:
                 return self.has_devices
         return True
@@ -90,7 +88,7 @@ class Starts:
             iterate.full_problem = self._warm_problem
             if not start_warm(iterate, self.warm, self._choose_cost_weight(start)):
                 return None
-        elif start == Start.FEASIBLE_START and feasible:
+        elif start == Start.TIGHTENED and feasible:
             iterate.full_problem = feasible.problem
             start_feasible(
                 iterate, feasible.iterate, ObjectiveWeights(self._choose_cost_weight(start)), self.device_policies
@@ -100,7 +98,7 @@ class Starts:
             dispatch = None if start == Start.LOADS_IN_BAND else self._diagnosis.dispatch
             iterate.start(options.cold_barrier, None, weights, self.device_policies, dispatch)
         self.has_devices |= iterate.has_relaxed_devices()
-        if start in (Start.TIGHTENED, Start.FEASIBLE_START):
+        if start == Start.TIGHTENED:
             options = tighten_options(options)
         if start not in (Start.WARM, Start.COLD):  # A feeder's own choice of its loads' sides may have failed.
             options = replace(options, decision_barrier=0.0)
@@ -114,7 +112,8 @@ class Starts:
         prices = self.failures[0].prices if self.failures else None
         if start == Start.WARM and self.warm:
             prices = self.warm.y
-        failure_count = 0 if start == Start.LOADS_IN_BAND else len(self.failures)
-        weight = choose_cost_weight(prices, failure_count, options, has_priced_limits=self._has_priced_limits)
+        weight = choose_cost_weight(
+            prices, options, has_priced_limits=self._has_priced_limits, is_alternative=start == Start.REWEIGHTED
+        )
         policy = iterate.full_problem.shortage
         return min(weight, self._largest_weight, choose_shortage_weight(iterate, policy) if policy else 1.0)
