@@ -20,6 +20,10 @@ class Failure(NamedTuple):
     is_near_band: BoolArray  # Per feeder; see ``find_feeders_near_band``.
     mirrored_dispatch: FloatArray | None  # Only after negative prices.
 
+    @property
+    def is_due_to_band(self) -> bool:
+        return bool(self.is_failing.any() and self.is_near_band[self.is_failing].all())
+
 
 def assess_failure(iterate: CoupledIterate, error: ConvergenceError) -> Failure:
     options, master = iterate.options, iterate.master

@@ -49,7 +49,14 @@ class Starts:
 
     def __iter__(self) -> Iterator[Start]:
         """Yield each start that applies when its turn comes."""
-        return filter(self._is_applicable, Start)
+        remaining = list(Start)
+        while remaining:
+            # If every failing feeder has a load near its band, the other runs would stall in the same power flow.
+            is_band_first = (
+                Start.LOADS_IN_BAND in remaining and bool(self.failures) and self.failures[-1].is_due_to_band
+            )
+            if self._is_applicable(start := remaining.pop(-1 if is_band_first else 0)):
+                yield start
 
     def _is_applicable(self, start: Start) -> bool:
         match start:
@@ -81,9 +88,8 @@ class Starts:
     def begin_run(self, start: Start) -> SolverOptions | None:
         """Start the iterate and return the options of its run, or None if the warm start is too distant."""
         iterate, options, feasible = self._iterate, self._iterate.options, self._diagnosis.feasible_point
-        if start in (Start.DEVICES_HELD, Start.LOADS_IN_BAND):
-            policy = DevicePolicy.HOLD if start == Start.DEVICES_HELD else DevicePolicy.OPTIMIZE
-            self.device_policies = [policy] * len(self.device_policies)
+        if start == Start.DEVICES_HELD:
+            self.device_policies = [DevicePolicy.HOLD] * len(self.device_policies)
         if start == Start.WARM and self.warm:
             iterate.full_problem = self._warm_problem
             if not start_warm(iterate, self.warm, self._choose_cost_weight(start)):
@@ -93,10 +99,11 @@ class Starts:
             start_feasible(
                 iterate, feasible.iterate, ObjectiveWeights(self._choose_cost_weight(start)), self.device_policies
             )
+        elif start == Start.LOADS_IN_BAND:
+            iterate.start(options.cold_barrier, None, ObjectiveWeights(self._choose_cost_weight(start)))
         else:
             weights = ObjectiveWeights(self._choose_cost_weight(start))
-            dispatch = None if start == Start.LOADS_IN_BAND else self._diagnosis.dispatch
-            iterate.start(options.cold_barrier, None, weights, self.device_policies, dispatch)
+            iterate.start(options.cold_barrier, None, weights, self.device_policies, self._diagnosis.dispatch)
         self.has_devices |= iterate.has_relaxed_devices()
         if start == Start.TIGHTENED:
             options = tighten_options(options)
