@@ -12,8 +12,8 @@ from tdopf.model.grid import Feeder, Grid
 from tdopf.model.transmission import isolate_buses
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.causes import find_causes
 from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.master.diagnosis import find_causes
 from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.transmission.problem import MasterProblem
 

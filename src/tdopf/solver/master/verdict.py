@@ -10,12 +10,12 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import ConvergenceError, InfeasibleError, SolveError
+from tdopf.solver.master.amounts import complete_verdict
 from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.causes import describe_relaxed_ders
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.diagnosis import (
     Verdict,
-    complete_verdict,
-    describe_relaxed_ders,
     diagnose_case,
     diagnose_collapse,
 )
