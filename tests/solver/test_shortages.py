@@ -19,7 +19,7 @@ from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import FeederStateLostError, InfeasibleError
 from tdopf.solver.transmission.power_base import convert_to_base
 from tdopf.solver.transmission_only import solve_transmission
-from testbed.grids import write_grid_directory
+from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from testbed.loads import scale_loads
 from testbed.oracle.monolithic import solve_monolithic
 from testbed.shortages import add_emergency_ratings, compute_checked_penalty
@@ -180,13 +180,17 @@ def test_large_reactive_price_without_a_shortage_does_not_lengthen_the_run():
     assert solve_transmission(network, shortage=SHEDDING).statistics == solve_transmission(network).statistics
 
 
-def test_ramp_shortage_ends_as_fast_as_the_ramps_allow(tmp_path):
+@pytest.mark.parametrize("feeder_count", [0, 3])
+def test_ramp_shortage_ends_as_fast_as_the_ramps_allow(tmp_path, feeder_count):
     """Three units trip. Each forecast has the last setpoints as measured outputs."""
     ramp_mw, network = 5.0, NETWORK_VARIANTS["unlimited_branches"](create_network())
     network = update_rows(network, "generators", [3, 4], p_max_mw=400.0, q_max_mvar=150.0)
     (tmp_path / "case.m").write_text(format_matpower(network, "case"))
     (tmp_path / "ramps.csv").write_text(f"element,ramp_mw\ngen.4,{ramp_mw}\ngen.5,{10 * ramp_mw}\n")
-    write_grid_directory(tmp_path, "case.m", generator_ramps="ramps.csv", shortage={})
+    model, bus_numbers = FIXTURE_DIRECTORY / "recovery" / "impedance_load.dss", network.buses.number[-feeder_count:]
+    feeders = [{"feeder": f"f{index}", "bus": bus_numbers[index], "model": model} for index in range(feeder_count)]
+    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25}
+    write_grid_directory(tmp_path, "case.m", feeders, generator_ramps="ramps.csv", shortage={}, emergency_limits=limits)
     with LocalSolver(read_grid_directory(tmp_path, process_count=1), 1) as solver:
         output_mw, unserved_mw = read_outputs(solver.solve_forecast(None)), []
         while not unserved_mw or unserved_mw[-1]:
