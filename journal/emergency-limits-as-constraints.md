@@ -55,14 +55,11 @@ With the [new price of a voltage excess](small-feeder-sets-bus-price.md), agains
 The standalone solves take 1.2 of the added core-seconds, because they start cold. The rest was not attributed; twice as many feeders have a voltage excess.
 `degraded_optimality` matched Ipopt within 5·10⁻⁷ on seeds 8800-8813.
 
-## Open
+## What the price broke
 
-- A loaded network's voltage drop deepens an excess that a feeder has by itself, at ordinary prices. Only shedding could prevent it, and nothing tells it from a low supply voltage.
-- With an undervoltage and an overvoltage at one bus, a verdict can assume the lowest bus voltage, and so understate the deficit.
-- A feeder does not shed its own load, so one of 50 kW at its limit can shed 50 MW at its bus. One fraction couples all of its loads, which the tree's factorization cannot represent. It would fit as a priced variable of the master,
-  with the feeder's derivatives from a second linearization.
+[A feeder's own shedding](feeder-load-shedding.md) has since replaced the rules for voltages.
 
-A second independent test, of about 270 solves on two buses, broke the price for unavoidable voltages in both directions. `tests/solver/test_known_emergency_excesses.py` has its seven inputs.
+A second independent test, of about 270 solves on two buses, broke the price for unavoidable voltages in both directions. `tests/solver/test_unavoidable_excesses.py` has its seven inputs.
 
 | Input | Outcome | 7f6e97a7 |
 |---|---|---|
@@ -74,7 +71,7 @@ A second independent test, of about 270 solves on two buses, broke the price for
 
 No price suits both ends: one that a shortage cannot pay makes a small feeder shed its bus, and a lower one is bought. Two reworks each moved the fault instead of removing it.
 The missing variable is the feeder's own shed load. With it, the emergency limits could be plain constraints whose cost is at most the value of the feeder's load, in place of the
-allowances, the raised price and the threshold of 500 $/MWh. That is untried, and should come before any further rule.
+allowances, the raised price and the threshold of 500 $/MWh.
 
 **Tests.** `tests/solver/test_emergency_bounds.py`. The same change ends the crash of a feeder without a limited voltage.
 

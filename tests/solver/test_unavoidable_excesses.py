@@ -9,6 +9,7 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.local.solve import LocalSolver
 from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU
 from tdopf.results.pipeline import VerificationError
+from tdopf.solver.interface import InfeasibleError
 from tdopf.solver.master import supply_voltages
 from tests.solver.test_emergency_bounds import (
     FIXED_BUS,
@@ -69,6 +70,23 @@ def test_shortage_at_a_low_bus_price_does_not_deepen_an_undervoltage(tmp_path):
     with LocalSolver(create_shared_bus_grid(tmp_path, feeders), 1) as solver:
         files = solve_load(solver, 62)[0]
     assert not files or read_rows(files, "buses.parquet")[1]["vm_pu"] > 1 - 2 * ALLOWANCE_MARGIN_PU
+
+
+@pytest.mark.parametrize("settings", SHORTAGES[:2])
+def test_congestion_at_a_low_bus_price_does_not_deepen_an_undervoltage(tmp_path, settings):
+    """The generator has spare capacity. The feeder has 0.866 pu without the rating."""
+    large = {"commands": "Edit Load.town kw=20000 kvar=3333", "ohms": 0.01}
+    feeders = {"weak": {"commands": "Edit Load.town kw=300 kvar=50", "ohms": 90}, "large1": large, "large2": large}
+    with LocalSolver(create_shared_bus_grid(tmp_path, feeders, **settings), 1) as solver:
+        forecast = parse_forecast(b"element,p_mw,rating_mva\nbus.2,30,\nbranch.1,,68.5\n", solver.index)
+        if settings:
+            assert (
+                find_worst_row(solver.solve_forecast(forecast), "voltage_min")["value"]
+                > 0.866 - 2 * ALLOWANCE_MARGIN_PU
+            )
+        else:
+            with pytest.raises(InfeasibleError, match="deficit"):
+                solver.solve_forecast(forecast)
 
 
 def test_release_check_refuses_an_undervoltage_that_a_shortage_has_deepened(tmp_path, monkeypatch):

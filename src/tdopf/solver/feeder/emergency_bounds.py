@@ -1,7 +1,9 @@
 """The constraints that a feeder's emergency limits become; docs/degraded-results.md has the rules.
 
-Each is its emergency limit, unless the feeder exceeds a limit of that kind by itself. Currents are then widened, and
-voltages are priced. Every bound is a function of the case's conditions and an ``Allowance``, so the standalone solves
+Each is its emergency limit, unless the feeder exceeds a limit of that kind by itself. Such an excess is bounded at a
+short bus; elsewhere currents are widened, and voltages are priced.
+
+Every bound is a function of the case's conditions and an ``Allowance``, so the standalone solves
 are only cached, and are no part of a checkpoint.
 """
 
@@ -34,7 +36,7 @@ _UNLIMITED = (0.0, 100.0, 1e3)  # For a feeder without a power flow at the nomin
 _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accurately.
 # As an undervoltage deepens, currents peak where loads become impedances. A lower bound traps a run beyond that peak.
 _UNDERVOLTAGE_CURRENT_FACTOR = 1.25
-_SMALLEST_PENALIZED_MVA = 5.0
+_SMALLEST_PENALIZED_MVA = 5.0  # In a diagnosis, a smaller feeder's violations have the slope of this size.
 _LOWEST_BUS_VOLTAGE_PU = 0.75  # A bus's own minimum may be 0.
 
 

@@ -21,9 +21,9 @@ from tdopf.solver.transmission.constraints.shedding import SMALLEST_SHED_PU, Loa
 from tdopf.solver.transmission.formulation import get_generator_entries
 from tdopf.solver.transmission.problem import MasterPoint
 
-_LOSS_FACTOR = 1.2  # Losses can raise an ordinary price to this multiple of the dearest offer.
-_SHEDDING_PRICE_FRACTION = 0.8
-_LARGEST_ORDINARY_PRICE_RATIO = 10.0  # To the reference price. A dearer offer runs only in a shortage.
+_LOSS_FACTOR = 1.2  # Losses can raise an ordinary price to this multiple of the highest offer.
+_SHEDDING_PRICE_FRACTION = 0.8  # Of the lost-load price. Shedding saves losses too, so it begins below that price.
+_LARGEST_ORDINARY_PRICE_RATIO = 10.0  # To the reference price. A higher offer runs only in a shortage.
 
 
 def propose_supply_voltages(iterate: CoupledIterate) -> bool:
@@ -44,7 +44,7 @@ def bound_deepened_excesses(iterate: CoupledIterate) -> bool:
     """Return whether a shortage has deepened an excess of the converged ``iterate``, and then bound it as above."""
     is_low, is_high, is_overloaded = kinds = _get_excess_kinds(iterate)
     kinds[::2] &= iterate.supply_voltages <= 0
-    if not (kinds & _find_dear_feeders(iterate)).any():
+    if not (kinds & _find_high_price_feeders(iterate)).any():
         return False
     voltage, supply = iterate.master.voltage[iterate.attachment.bus_index], _estimate_supply_voltages(iterate)
     lowest, highest = (function(supply, OrdinaryVoltages().nominal) for function in (np.minimum, np.maximum))
@@ -62,7 +62,7 @@ def revoke_shortage_terms(iterate: CoupledIterate) -> tuple[FloatArray, bool] | 
     """
     replies = iterate.replies
     is_bounded = (iterate.supply_voltages > 0) & _get_excess_kinds(iterate).any(axis=0)
-    is_affected = is_bounded & _find_dear_feeders(iterate) | (replies[:, Reply.SHED_COST] > 0)
+    is_affected = is_bounded & _find_high_price_feeders(iterate) | (replies[:, Reply.SHED_COST] > 0)
     sheds_bus_load = _sheds_bus_load(iterate)
     if not (replies[:, Reply.HAS_PRICED_LIMITS].any() and (is_affected.any() or sheds_bus_load)):
         return None
@@ -93,15 +93,19 @@ def _compute_largest_ordinary_price(iterate: CoupledIterate) -> float:
     return float(iterate.weights.cost * price)
 
 
-def _find_dear_feeders(iterate: CoupledIterate) -> BoolArray:
+def _find_high_price_feeders(iterate: CoupledIterate) -> BoolArray:
     return iterate.master.y[iterate.attachment.bus_index, 0] > _compute_largest_ordinary_price(iterate)
 
 
 def _find_short_buses(iterate: CoupledIterate) -> BoolArray:
     """A bus is short if its price is above every offer, also without the parts that are due to voltages and losses."""
     largest_price = _compute_largest_ordinary_price(iterate)
-    is_dear = iterate.master.y[:, 0] > largest_price
-    return is_dear & (compute_scarcity_prices(iterate.point) > largest_price) if is_dear.any() else is_dear
+    has_high_price = iterate.master.y[:, 0] > largest_price
+    return (
+        has_high_price & (_compute_scarcity_prices(iterate.point) > largest_price)
+        if has_high_price.any()
+        else has_high_price
+    )
 
 
 def _find_bounded_feeders(iterate: CoupledIterate) -> BoolArray:
@@ -113,7 +117,7 @@ def _find_bounded_feeders(iterate: CoupledIterate) -> BoolArray:
     return is_bounded[iterate.attachment.bus_index]
 
 
-def compute_scarcity_prices(point: MasterPoint) -> FloatArray:
+def _compute_scarcity_prices(point: MasterPoint) -> FloatArray:
     """Return the part of each bus's scaled price that is due to generation and to the limits of branches.
 
     The branches' part follows from the power flow linearized at equal voltages. The other is the mean of the rest at

@@ -1,0 +1,46 @@
+# A feeder sheds its own load, and a short bus bounds its excesses
+
+**Problem.** [Seven inputs](emergency-limits-as-constraints.md#what-the-price-broke) broke the price of an unavoidable excess in both directions, and a feeder of 50 kW at its limit could shed 50 MW at its bus.
+
+## The shed fraction
+
+| Option | Outcome |
+|---|---|
+| A priced variable of the master | Not built. It adds a row and a column to every reply, and a feeder at a hard limit would depend on the master's step to become feasible |
+| A sixth sensitivity column | Not built. The sweep up has two spare SIMD lanes, both in use, so every feeder would pay |
+| **A control of the feeder, with a second pair of sweeps** | Chosen. The first pair borrows the barrier's lane. A fixed fraction costs three multiplications per load, and the master is unchanged |
+
+The fraction, cost and prices match Ipopt's on the nine fixture feeders. The cost is not convex in the fraction and the bus voltage: with a free bus voltage, two of them ended 0.2% and 4% above Ipopt's cost, at another voltage.
+
+What failed on the way:
+
+| Attempt | Outcome |
+|---|---|
+| The feeder's voltage window, as for any control | At constant prices the fraction responds to the voltage without bound, so the window was 10⁻⁴ pu, and a run took 315 iterations. A partly shed feeder now has no window: 13 |
+| A barrier weight of 100 times the load, against the fraction's jumps between 0 and 1 | 25 of 60 seeds broke a rule instead of 18, most by missing the complementarity tolerance |
+| Shedding wherever it is worth its price | A first voltage excess costs twice the load that causes it, and a first emergency excess 20 times. 9 of 60 grids with ample generation shed up to 45 MW |
+| The whole discount on the excesses of every feeder that may shed | A trip on the as-found day had 49,409 violations instead of 6,544, for 0.3% less shed load. The discount now applies only where the bus's prices and hard limits cannot pay for the shed load: 3,070 |
+| A warm start for the stage `without_shedding` | It stalled at the price of a first emergency excess. It is cold now |
+
+## Telling a shortage from a voltage drop
+
+A feeder cannot. In both, its bus's price is its own excess's gradient times a slope of the network, and the bus voltage does not yield. That is why no price and no threshold on the bus's price worked.
+
+| Option | Outcome |
+|---|---|
+| Hard bounds at 1 pu, with the feeder's shedding as their cap | Rejected on paper: four of the seven inputs have a bus below 1 pu without any shortage |
+| The previous interval's bus voltage as the reference | Rejected: a cold solve would differ |
+| A reference solve without the shortage | Rejected: a further run in each short interval |
+| **The master splits each price, and estimates the voltage from the network's headroom** | Chosen. One sparse solve, and only if a price is above every offer |
+
+This deletes the raised price of a run that may shed load, the threshold of 500 $/MWh, and the diagnosis's own reference voltage.
+
+Two expected failures contradicted the others, and were restated. One demanded `infeasible` for a voltage drop to 0.96 pu, and another a result for one to 0.953 pu. One demanded a bus voltage of 1 pu under `[shortage]`, which sheds 2 MW for a feeder of 50 kW; it now bounds the feeder's own voltage.
+
+Two further causes were found. The comparison with holding all devices undid the taps that limited a lateral's excess. The standalone solve of a feeder of 50 kW did not converge, because its duals, which are per MVA, could not grow fast enough.
+
+Standalone solves shared the scratch memory of the command that started them. Every product path restored it, but any new caller could corrupt it, so they have their own buffer.
+
+## Measurements
+
+MEASUREMENTS
