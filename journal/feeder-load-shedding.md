@@ -20,7 +20,8 @@ What failed on the way:
 | A barrier weight of 100 times the load, against the fraction's jumps between 0 and 1 | 25 of 60 seeds broke a rule instead of 18, most by missing the complementarity tolerance |
 | Shedding wherever it is worth its price | A first voltage excess costs twice the load that causes it, and a first emergency excess 20 times. 9 of 60 grids with ample generation shed up to 45 MW |
 | The whole discount on the excesses of every feeder that may shed | A trip on the as-found day had 49,409 violations instead of 6,544, for 0.3% less shed load. The discount now applies only where the bus's prices and hard limits cannot pay for the shed load: 3,070 |
-| A warm start for the stage `without_shedding` | It stalled at the price of a first emergency excess. It is cold now |
+| A warm start for the stage `without_shedding` | It stalled at the price of a first emergency excess. It is cold now, unless the solve was warm: at full scale, a cold one took 79 iterations |
+| Counting the bus's price as a reason to shed at a bus that is not short | The feeder's own excess had set that price, and 12.6 MW were shed. Such a feeder now has the discount too |
 
 ## Telling a shortage from a voltage drop
 

@@ -103,7 +103,7 @@ def test_shedding_starts_continues_and_ends_from_warm_starts(tmp_path):
     assert 0 < amounts_mw[1] == pytest.approx(amounts_mw[3], rel=1e-4) and amounts_mw[1] < amounts_mw[2] < 0.05
 
 
-@pytest.mark.parametrize("seed", [10, 12, 29, 50])
+@pytest.mark.parametrize("seed", [10, 12, 29, 50, 1032])
 def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
     """Each grid has ample generation, and shed load would cost less than the excess that it relieves."""
     case = create_stressed_case(seed)

@@ -9,6 +9,7 @@ from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.feeder.excess_pricing import ExcessPricing
 from tdopf.solver.feeder.kernels.excesses import KIND_COUNT
 from tdopf.solver.feeder.kernels.layout import Problem
+from tdopf.solver.feeder.kernels.shedding import LARGEST_DRAW_GAIN
 from tdopf.solver.protocol import NO_SHEDDING
 
 
@@ -40,4 +41,6 @@ def permit_shedding(
         return problem
     control["upper"], options = not price_scale, problem.options.copy()
     options["shedding_barrier"] = np.inf
+    if terms.supply_voltage:
+        options["justified_draw_gain"] = LARGEST_DRAW_GAIN
     return problem._replace(options=options)

@@ -57,7 +57,7 @@ def complete_run(iterate: CoupledIterate, run: Run) -> None:
         follow_path()
 
 
-def compare_without_shedding(iterate: CoupledIterate, run: Run) -> None:
+def compare_without_shedding(iterate: CoupledIterate, run: Run, *, is_warm: bool) -> None:
     """If the converged ``iterate`` sheds load or bounds excesses where no bus is short, try it without that.
 
     The price of a first excess can exceed that of the load which causes it, but only money justifies shedding.
@@ -69,9 +69,11 @@ def compare_without_shedding(iterate: CoupledIterate, run: Run) -> None:
         iterate.full_problem = iterate.full_problem.forbid_shortage()
     options = replace(run.options, iteration_limit=run.options.search_iteration_limit, restoration_limit=0)
     with suppress(ConvergenceError):
-        # With larger costs, the price of a first excess looks like a sign of infeasibility.
-        weights = ObjectiveWeights(options.scarcity_cost_weight)
-        iterate.start(options.cold_barrier, None, weights, run.device_policies, None, Operation.RESTART)
+        if is_warm:
+            continue_with_shortage(iterate, None, run.device_policies, Operation.RESTART)
+        else:  # With larger costs, the price of a first excess looks like a sign of infeasibility.
+            weights = ObjectiveWeights(options.scarcity_cost_weight)
+            iterate.start(options.cold_barrier, None, weights, run.device_policies, None, Operation.RESTART)
         follow_central_path(iterate, options, run.observe, InfeasibilityMonitor(options), revise=run.revise)
         loss = iterate.compute_objective() - first.compute_objective()
         if loss < options.dual_tolerance * abs(first.compute_objective()) and not bound_deepened_excesses(iterate):

@@ -76,6 +76,8 @@ class SheddingStatus(IntEnum):
     WITHDRAWN = 2
     PERMITTED_AGAIN = 3
     DISCOUNTED = 5  # The price of a first excess has paid for shed load, so the excesses have their whole discount.
+    WITHDRAWN_AGAIN = 6
+    DISCOUNTED_AGAIN = 7
 
 
 class Context(NamedTuple):

@@ -103,6 +103,7 @@ def _add_emergency_limits(arrays: PackedArrays) -> bool:
 def revise_pricing(arrays: PackedArrays, revision: int) -> None:
     """Adapt the bands to the excesses, and add the emergency limits that could bind."""
     groups, barrier = get_context(arrays).groups, get_scalars(arrays).barrier
-    is_discounted = get_scalars(arrays).shedding_status == SheddingStatus.DISCOUNTED.value
+    status = get_scalars(arrays).shedding_status
+    is_discounted = status >= SheddingStatus.DISCOUNTED.value and status % 2 == 1
     while revise_bands(arrays, groups, barrier, revision, is_discounted) and _add_emergency_limits(arrays):
         revision = min(revision, Revision.RAISE.value)

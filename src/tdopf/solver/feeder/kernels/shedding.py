@@ -39,7 +39,7 @@ from tdopf.solver.linalg.primitives import get_complex, mark_nonnegative
 from tdopf.solver.linalg.static_blocks import VECTOR_LENGTH
 
 _LARGEST_LIMIT_GAIN = 0.5  # By how much the value of a limit can rise per unit of the fraction.
-_LARGEST_DRAW_GAIN = 1.5  # The same for the draw, over its present value.
+LARGEST_DRAW_GAIN = 1.5  # The same for the draw, over its present value.
 _FIRST_SLACK = 1e-2
 _SMALLEST_FRACTION = 1e-6  # Omitting it changes no voltage by the release check's tolerance.
 _IDLE_FRACTION, _IDLE_PRICE_FRACTION = 1e-3, 0.995  # Below both, the fraction is at its lower bound.
@@ -94,7 +94,7 @@ def _compute_shedding_value(arrays: PackedArrays) -> float:
 
 
 @compile_subroutine
-def _bound_external_value(arrays: PackedArrays) -> float:
+def _bound_external_value(arrays: PackedArrays, draw_gain: float) -> float:
     """Return an upper bound of the part of that value which is due to the bus's prices and to hard limits."""
     _, problem, iterate, _, _ = unpack_arrays(arrays)
     groups, scalars, (_, p, q) = get_context(arrays).groups, get_scalars(arrays), get_response(arrays)
@@ -108,7 +108,7 @@ def _bound_external_value(arrays: PackedArrays) -> float:
             dual_sum += dual
     load = max(problem.controls[get_shed_index(arrays)].weight, p[-1])
     draw_value = max(scalars.marginal_p, 0.0) * load + abs(scalars.marginal_q) * max(load, abs(q[-1]))
-    return _LARGEST_DRAW_GAIN * draw_value + _LARGEST_LIMIT_GAIN * problem.limit_weight * dual_sum
+    return draw_gain * draw_value + _LARGEST_LIMIT_GAIN * problem.limit_weight * dual_sum
 
 
 @compile_subroutine
@@ -121,21 +121,23 @@ def revise_shedding_status(arrays: PackedArrays) -> None:
     _, problem, iterate, _, _ = unpack_arrays(arrays)
     index, scalars, options = get_shed_index(arrays), get_scalars(arrays), problem.options[0]
     price, row = problem.controls[index].linear_cost, INEQUALITIES_PER_CONTROL * index
+    status = scalars.shedding_status
+    is_withdrawable = status in (float(SheddingStatus.PERMITTED.value), float(SheddingStatus.DISCOUNTED.value))
     if not is_shedding_permitted(arrays):
         if scalars.barrier > options.shedding_barrier:
             return
-        if not (_bound_external_value(arrays) > price and _compute_shedding_value(arrays) > price):
+        if not (_bound_external_value(arrays, LARGEST_DRAW_GAIN) > price and _compute_shedding_value(arrays) > price):
             return
     elif scalars.barrier > options.rounding_barrier:
         return
     elif iterate.control[index] > _IDLE_FRACTION:
-        if _bound_external_value(arrays) < price:
+        if (
+            status < SheddingStatus.DISCOUNTED.value
+            and _bound_external_value(arrays, options.justified_draw_gain) < price
+        ):
             scalars.shedding_status = SheddingStatus.DISCOUNTED.value
         return
-    elif (
-        scalars.shedding_status != SheddingStatus.PERMITTED.value
-        or _compute_shedding_value(arrays) > _IDLE_PRICE_FRACTION * price
-    ):
+    elif not is_withdrawable or _compute_shedding_value(arrays) > _IDLE_PRICE_FRACTION * price:
         return
     iterate.control[index], iterate.slack[row], iterate.slack[row + 1] = 0.0, _FIRST_SLACK, 1.0
     iterate.dual[row], iterate.dual[row + 1] = scalars.barrier / _FIRST_SLACK, scalars.barrier
