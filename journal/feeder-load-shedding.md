@@ -34,6 +34,9 @@ A feeder cannot. In both, its bus's price is its own excess's gradient times a s
 | A reference solve without the shortage | Rejected: a further run in each short interval |
 | **The master splits each price, and estimates the voltage from the network's headroom** | Chosen. One sparse solve, and only if a price is above every offer |
 
+A sweep then found congestion that bought the excess of a feeder upstream of it, at an ordinary price: from 0.875 to 0.794 pu. The neighbours of a short bus now count as short.
+With only the buses' limits in the headroom, that feeder then shed 2.4 MW to match a bus voltage that a neighbour's limit excluded, so the feeders' windows count too.
+
 This deletes the raised price of a run that may shed load, the threshold of 500 $/MWh, and the diagnosis's own reference voltage.
 
 Two expected failures contradicted the others, and were restated. One demanded `infeasible` for a voltage drop to 0.96 pu, and another a result for one to 0.953 pu. One demanded a bus voltage of 1 pu under `[shortage]`, which sheds 2 MW for a feeder of 50 kW; it now bounds the feeder's own voltage.
@@ -44,4 +47,17 @@ Standalone solves shared the scratch memory of the command that started them. Ev
 
 ## Measurements
 
-MEASUREMENTS
+Each is one run on a busy machine.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `real_day --as-found --local --feeders 100 --seed 4411 --hours 18.5-20.5`, which has no shortage | 24 of 24; warm iterations p50 15, at most 39 | 24 of 24; 14, at most 57 |
+| Four intervals of that grid with a fifth of the units out | 30, 13, 13 and 15 iterations; 2,592, 1,458, 684 and 161 MW shed | 29, 17, 18 and 17; 2,595, 1,468, 691 and 164 MW, of which 54-191 MW in 43-82 feeders. These relieve their own excesses too |
+| `degraded_optimality`, seeds 4420-4429 | 10 of 10 | 10 of 10, within 10⁻⁸ |
+| `real_day --as-found --local --feeders 2400 --seed 4111 --hours 19.4-20` | Not run | 7 of 7; warm iterations 13-47. The cold one shed 0.05 MW, and spent 79 of its 135 iterations in `without_shedding` |
+
+## Open
+
+- A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1031 and 1093, with 14-282 kW.
+- A shortage two or more branches away can still buy an unavoidable excess.
+- A feeder that meets a limit only above 1 pu is protected only down to its excess at the supply voltage.

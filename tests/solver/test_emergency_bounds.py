@@ -141,7 +141,7 @@ def test_shortage_does_not_raise_an_unavoidable_overload(tmp_path, settings):
         files = solve_load(solver, 50)[0]
         ordinary, draw_mw = find_worst_row(files, "current_max"), read_rows(files, "boundaries.parquet")[0]["p_mw"]
         files, deficit_mw = solve_load(solver, CAPACITY_MW - draw_mw + 0.4)
-    assert deficit_mw > 0.2
+    assert deficit_mw > (0.1 if settings else 0.2)  # Shedding the constant power lets the tap fall further.
     if files:  # The margin is relative to the current at the bus voltage of the shortage, which is 1e-4 pu lower.
         assert find_worst_row(files, "current_max")["value"] <= ordinary["value"] * (1.0002 + ALLOWANCE_RELATIVE_MARGIN)
 

@@ -6,11 +6,13 @@ import numpy as np
 import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
-from tdopf.local.solve import LocalSolver
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU
 from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import InfeasibleError
 from tdopf.solver.master import supply_voltages
+from testbed.stressed_feeders import EMERGENCY_LIMITS, create_stressed_case
 from tests.solver.test_emergency_bounds import (
     FIXED_BUS,
     REGULATOR,
@@ -87,6 +89,13 @@ def test_congestion_at_a_low_bus_price_does_not_deepen_an_undervoltage(tmp_path,
         else:
             with pytest.raises(InfeasibleError, match="deficit"):
                 solver.solve_forecast(forecast)
+
+
+def test_congestion_does_not_deepen_an_undervoltage_upstream_of_it(tmp_path):
+    """A lower voltage at bus 2, whose price is ordinary, would relieve the branch to bus 3."""
+    create_stressed_case(1092).write_grid(tmp_path, is_short=True, emergency_limits=EMERGENCY_LIMITS)
+    with pytest.raises(InfeasibleError, match="deficit"):
+        solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
 
 
 def test_release_check_refuses_an_undervoltage_that_a_shortage_has_deepened(tmp_path, monkeypatch):

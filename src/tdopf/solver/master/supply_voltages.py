@@ -94,18 +94,25 @@ def _compute_largest_ordinary_price(iterate: CoupledIterate) -> float:
 
 
 def _find_high_price_feeders(iterate: CoupledIterate) -> BoolArray:
-    return iterate.master.y[iterate.attachment.bus_index, 0] > _compute_largest_ordinary_price(iterate)
+    has_high_price = iterate.master.y[:, 0] > _compute_largest_ordinary_price(iterate)
+    return _add_neighbours(iterate, has_high_price)[iterate.attachment.bus_index]
 
 
 def _find_short_buses(iterate: CoupledIterate) -> BoolArray:
-    """A bus is short if its price is above every offer, also without the parts that are due to voltages and losses."""
+    """A bus is short if its price is above every offer, also without the parts that are due to voltages and losses.
+
+    So are its neighbours, because their voltages set its own across a congested branch.
+    """
     largest_price = _compute_largest_ordinary_price(iterate)
-    has_high_price = iterate.master.y[:, 0] > largest_price
-    return (
-        has_high_price & (_compute_scarcity_prices(iterate.point) > largest_price)
-        if has_high_price.any()
-        else has_high_price
-    )
+    if not (has_high_price := iterate.master.y[:, 0] > largest_price).any():
+        return has_high_price
+    return _add_neighbours(iterate, has_high_price & (_compute_scarcity_prices(iterate.point) > largest_price))
+
+
+def _add_neighbours(iterate: CoupledIterate, is_selected: BoolArray) -> BoolArray:
+    ends = iterate.problem.formulation.terminal_bus.reshape(-1, 2)[iterate.problem.network.branches.in_service]
+    (result := is_selected.copy())[ends[is_selected[ends].any(axis=1)]] = True
+    return result
 
 
 def _find_bounded_feeders(iterate: CoupledIterate) -> BoolArray:
@@ -142,7 +149,8 @@ def _compute_scarcity_prices(point: MasterPoint) -> FloatArray:
 def _estimate_supply_voltages(iterate: CoupledIterate) -> FloatArray:
     """Return the nominal voltage, unless the network can certainly give the feeder's bus more, or certainly less.
 
-    All voltages of an island can rise together by its smallest headroom, and none by more than a generator's largest.
+    All voltages of an island can rise together until a bus or a feeder's window limits them, and none by more than
+    the largest headroom of a generator's bus.
     """
     buses, voltage, bus_index = iterate.problem.network.buses, iterate.master.voltage, iterate.attachment.bus_index
     island, ordinary = _label_ac_islands(iterate.point), OrdinaryVoltages()
@@ -152,7 +160,8 @@ def _estimate_supply_voltages(iterate: CoupledIterate) -> FloatArray:
         return result[island]
 
     headroom, energised = buses.voltage_max_pu - voltage, np.flatnonzero(buses.in_service)
-    certain = voltage + reduce_by_island(np.minimum, 1.0, headroom, energised)
+    np.minimum.at(free_rise := headroom.copy(), bus_index, iterate.replies[:, Reply.VOLTAGE_MAX] - voltage[bus_index])
+    certain = voltage + reduce_by_island(np.minimum, 1.0, free_rise, energised)
     possible = voltage + reduce_by_island(np.maximum, 0.0, headroom, _list_source_buses(iterate.point))
     supply = np.clip(ordinary.nominal, certain, np.maximum(certain, possible))
     # A feeder with an overvoltage keeps its bus at the nominal voltage, if that can be reached.
