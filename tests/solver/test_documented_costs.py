@@ -10,7 +10,7 @@ from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.element_index import index_grid
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.synthetic.feeder_plan import plan_feeders
-from testbed.degraded_optimality import _price_solution
+from testbed.degraded_optimality import price_solution
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.oracle.excesses import PricedLimits
 from testbed.oracle.feeder import FeederModel
@@ -33,7 +33,7 @@ def compute_cost_with_excesses(grid, table):
     files, (_, feeders, conditions) = solve_grid(grid, forecast, process_count=1), resolve_forecast(grid, forecast)
     pricing = PricedLimits(grid.header.settings.emergency_limits)
     models = [FeederModel(*pair, pricing=pricing) for pair in zip(feeders, conditions, strict=True)]
-    return compute_total_cost(files) + _price_solution(models, decode_combined_solution(grid, files))[1]
+    return compute_total_cost(files) + price_solution(models, decode_combined_solution(grid, files))[1]
 
 
 def test_der_does_not_run_if_the_overload_that_it_prevents_is_cheaper(tmp_path):
