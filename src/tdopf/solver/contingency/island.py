@@ -60,10 +60,11 @@ class Island:
         magnitude = point.solution.voltage_pu[graph.bus]
         voltage = point.compute_phasors()[graph.bus]
         own, mutual = model.self_admittance[graph.terminal], model.mutual_admittance[graph.terminal]
-        self._transfer = mutual * voltage[graph.near_row] * voltage[graph.far_row].conj()
-        self._own_power = own * magnitude[graph.near_row] ** 2
-        self._shunt_power, load = model.shunt[graph.bus] * magnitude**2, model.load[graph.bus]
-        demand = self._sum_by_row(self._own_power + self._transfer) + self._shunt_power + load
+        self.transfer = mutual * voltage[graph.near_row] * voltage[graph.far_row].conj()
+        self.own_power = own * magnitude[graph.near_row] ** 2
+        self.shunt = model.shunt[graph.bus]
+        self._shunt_power, load = self.shunt * magnitude**2, model.load[graph.bus]
+        demand = self._sum_by_row(self.own_power + self.transfer) + self._shunt_power + load
         self.source_rows = np.flatnonzero(builder.sources.in_service & (builder.source_island == label))
         self.sources = self._list_sources(point, builder, demand.imag)
         site_of_row = np.full(count + 1, -1, np.int32)
@@ -84,8 +85,8 @@ class Island:
 
     def compute_flow_gradients(self, terminals: IntegerArray) -> tuple[ComplexArray, IntegerArray]:
         """Return [terminal, 4]: its power's derivatives, and their unknowns (of its bus, then of the far one)."""
-        graph, transfer = self.graph, self._transfer[terminals]
-        gradient = np.column_stack([1j * transfer, 2 * self._own_power[terminals] + transfer, -1j * transfer, transfer])
+        graph, transfer = self.graph, self.transfer[terminals]
+        gradient = np.column_stack([1j * transfer, 2 * self.own_power[terminals] + transfer, -1j * transfer, transfer])
         near, far = 2 * graph.near_row[terminals], 2 * graph.far_row[terminals]
         return gradient, np.column_stack([near, near + 1, far, far + 1])
 
@@ -100,18 +101,34 @@ class Island:
 
     @cached_property
     def factors(self) -> BlockMatrix:
+        is_holding, weight = np.isin(np.arange(len(self.shunt)), self.controlled_rows), self.sources.weight[0]
+        powers = self.own_power, self.transfer, self._shunt_power
+        return self.factor_jacobian(*powers, is_holding, weight, np.ones(len(is_holding), bool))
+
+    def factor_jacobian(
+        self,
+        own_power: ComplexArray,
+        transfer: ComplexArray,
+        shunt_power: ComplexArray,
+        is_holding: BoolArray,
+        weight: FloatArray,
+        is_live: BoolArray,
+    ) -> BlockMatrix:
+        """Return J's factors at any state. The first two arguments are per terminal, and ``weight`` is per source."""
         graph, sources, count = self.graph, self.sources, len(self.graph.bus)
-        gradient, block_count = self.compute_flow_gradients(np.arange(len(graph.terminal)))[0], len(graph.block_keys)
-        own = np.column_stack([self._sum_by_row(gradient[:, 0]), self._sum_by_row(gradient[:, 1])])
-        own[:, 1] += 2 * self._shunt_power
+        by_angle, block_count = 1j * transfer, len(graph.block_keys)
+        own = np.column_stack(
+            [self._sum_by_row(by_angle), self._sum_by_row(2 * own_power + transfer) + 2 * shunt_power]
+        )
+        own[~is_live] = 1.0, 1j
         diagonal = np.vstack([np.hstack([own.real, own.imag]), [0.0, 0.0, 0.0, 1.0]])
-        mutual = np.hstack([gradient[:, 2:].real, gradient[:, 2:].imag])
-        mutual[np.isin(graph.near_row, self.controlled_rows), 2:] = 0.0
-        diagonal[self.controlled_rows, 2:] = 0.0, 1.0
+        mutual = np.column_stack([-by_angle.real, transfer.real, -by_angle.imag, transfer.imag])
+        mutual[is_holding[graph.near_row], 2:] = 0.0
+        diagonal[np.flatnonzero(is_holding), 2:] = 0.0, 1.0
         diagonal[graph.anchor_row, 0] += _ANCHOR_STIFFNESS
         index = 4 * (graph.terminal_block + block_count * (graph.near_row > graph.far_row))[:, None] + np.arange(4)
         upper, lower = np.bincount(index.ravel(), mutual.ravel(), 8 * block_count).astype(float).reshape(2, -1, 4)
-        weight = np.bincount(sources.site, sources.weight[0] if sources.weight[0].any() else None)
+        weight = np.bincount(sources.site, weight if weight.any() else None)
         upper[graph.find_blocks(sources.site_row, np.array(count)), 0] = -weight / weight.sum()
         lower[graph.find_blocks(np.array(graph.anchor_row), np.array(count)), 0] = 1.0
         matrix = BlockMatrix(diagonal, upper, lower)

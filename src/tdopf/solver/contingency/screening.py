@@ -23,6 +23,7 @@ from tdopf.solver.contingency.cases import CaseBuilder, Cases
 from tdopf.solver.contingency.factors import OutageFactors
 from tdopf.solver.contingency.fallback import FallbackSolver
 from tdopf.solver.contingency.findings import FindingsCollector
+from tdopf.solver.contingency.gradients import Gradients, compute_gradients
 from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.lane_solver import FinishedLanes, LaneSolver
 from tdopf.solver.contingency.lanes import allocate_lanes
@@ -112,6 +113,28 @@ class OutageScreener:
             rows = (case[bus_outage] >= 0) & (island.graph.row_of_bus[bus] >= 0)
             voltage_factors[rows] = factors.compute_voltage_factors(case[bus_outage[rows]], bus[rows])
         return flow_factors.reshape(-1, 2, 2), voltage_factors.reshape(-1, 2, 2)
+
+    def compute_gradients(
+        self, terminal_pairs: IntegerArray, bus_pairs: IntegerArray
+    ) -> Iterator[tuple[IntegerArray, Gradients]]:
+        """Solve the pairs' outages, and yield exact gradients with the pairs' indices, those of the terminals first.
+
+        It omits the pairs without a power flow, and those for which ``compute_factors`` returns 0.
+        """
+        pairs, phasors = np.vstack([terminal_pairs, bus_pairs]), dict[int, ComplexArray]()
+        is_flow, outages = np.arange(len(pairs)) < len(terminal_pairs), np.unique(pairs[:, 0])
+        self.screen_outages(
+            ScreeningQuery(outages, np.inf, np.inf),
+            lambda states: phasors.update(zip(states.outage.tolist(), states.voltage_pu.copy(), strict=True)),
+        )
+        label = self._builder.graph.island[np.append(self._model.terminal_bus[terminal_pairs[:, 1]], bus_pairs[:, 1])]
+        cases = self._builder.list_cases(outages)[1]
+        for case in np.flatnonzero(~cases.is_inverted & np.isin(cases.outage, list(phasors))).tolist():
+            is_own = (pairs[:, 0] == cases.outage[case]) & (label == cases.island[case])
+            if is_own.any():
+                island, phasor = self._get_island(int(cases.island[case])), phasors[int(cases.outage[case])]
+                monitors = pairs[is_own & is_flow, 1], pairs[is_own & ~is_flow, 1]
+                yield np.flatnonzero(is_own), compute_gradients(self._builder, island, cases, case, phasor, *monitors)
 
     def _get_island(self, label: int) -> Island:
         if label not in self._islands:

@@ -5,35 +5,33 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray
+from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.screening import ScreeningQuery
-from tdopf.model.security import SecurityPolicy, SecurityRows
+from tdopf.model.security import OVERLOAD_THRESHOLD, SecurityPolicy, SecurityRows
 from tdopf.model.security_task import SecurityTask
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.interface import ConvergenceError, MasterResult, Operation
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
+from tdopf.solver.master.security_fitting import add_cuts, fit_rows
 from tdopf.solver.master.security_pairs import (
     Assessment,
     Pairs,
     RowState,
     assess_pairs,
     collect_pairs,
-    compute_limit_slopes,
     select_row_pairs,
+    split_pairs,
 )
 from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission.constraints.outages import (
     OutageLimits,
     compute_excess_prices,
-    list_monitored_voltages,
-    list_row_values,
 )
 from tdopf.solver.transmission.constraints.security import SecurityModel
-from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, decode_voltage_monitors
+from tdopf.solver.transmission.outage_rows import NO_ROWS, decode_voltage_monitors
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 from tdopf.solver.transmission.report import build_solution
 from tdopf.solver.transmission.start import export_iterate, import_iterate
@@ -54,16 +52,16 @@ class SecurityPasses:
 
     def __init__(self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows) -> None:
         self._task, self._options, self._carried = task, options, carried
-        self._coarse_count = self._reserve_solve_count = 0
+        self._coarse_count, self._reserve = 0, carried.reserve
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
-        rows, has_reserve = self._carried.rows, self._carried.reserve_solve_count > 1
-        return problem.replace_security(SecurityModel(self._task.policy, rows, has_reserve))
+        rows, reserve = self._carried
+        return problem.replace_security(SecurityModel(self._task.policy, rows, reserve.is_needed))
 
     def begin_run(self) -> None:
         self._coarse_count = self._options.coarse_pass_limit
-        self._reserve_solve_count = max(self._carried.reserve_solve_count - 1, 0)
+        self._reserve = self._carried.reserve
 
     def choose_largest_weight(self, problem: MasterProblem) -> float:
         """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
@@ -86,42 +84,56 @@ class SecurityPasses:
         """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
         options = replace(run.options, iteration_limit=self._options.iteration_limit)
         run = run._replace(options=options, revise=None, start_operation=Operation.RESTART)
-        screening = _screen_iterate(iterate, self._task, may_be_final=True)
-        for _ in range(self._options.final_pass_limit):
-            if not self._needs_revision(iterate, screening):
-                return
-            saved = iterate.save_solution()
-            try:
-                self._apply_screening(iterate, screening, self._options.smallest_barrier)
-                complete_run(iterate, run)
-            except ConvergenceError:
-                iterate.path.record_stage(SECURED, Outcome.FAILED)
-                iterate.restore_solution(saved)
-                return
-            iterate.path.record_stage(SECURED, Outcome.CONVERGED)
+        best: tuple[CoupledIterate, _Screening] | None = None
+        for remaining_count in reversed(range(self._options.final_pass_limit + 1)):
             screening = _screen_iterate(iterate, self._task, may_be_final=True)
+            is_last = not (self._needs_revision(iterate, screening) and remaining_count)
+            if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
+                if is_last:
+                    return
+                best = iterate.save_solution(), screening
+            if is_last or self._repeat_run(iterate, run, screening) == Outcome.FAILED:
+                iterate.restore_solution(best[0])
+                return
 
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
         security, rows = iterate.problem.security, _price_rows(iterate.point, self._task.policy)
-        carried = CarriedRows(security.rows if security else NO_ROWS, self._reserve_solve_count)
+        carried = CarriedRows(security.rows if security else NO_ROWS, self._reserve)
         solution = replace(result.unpriced_solution, security_rows=rows)
         return replace(result, unpriced_solution=solution, warm_start=attach_rows(result.warm_start, carried))
 
     def _needs_revision(self, iterate: CoupledIterate, screening: _Screening) -> bool:
-        options, assessment, security = self._options, screening.assessment, iterate.problem.security
-        if screening.collapse_count and self._task.policy.reactive_reserve_fraction:
-            self._reserve_solve_count = options.reserve_solve_count
-        if bool(self._reserve_solve_count) != bool(security and security.has_reactive_reserve):
+        options, assessment = self._options, screening.assessment
+        if self._task.policy.reactive_reserve_fraction:
+            self._reserve = self._reserve.record_collapses(screening.collapse_count, options.reserve_solve_count)
+        if self._reserve.is_needed != _has_reserve(iterate):
             return True
         tolerated_gap = options.relative_gap * abs(iterate.compute_objective())
         return assessment.unpriced_excess > options.unpriced_tolerance or assessment.gap > tolerated_gap
 
+    def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, bool, float]:
+        """A smaller value is better."""
+        assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
+        cost = iterate.compute_objective() + assessment.hidden_penalty
+        return is_unprotected, assessment.unpriced_excess > OVERLOAD_THRESHOLD, cost
+
+    def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening) -> Outcome:
+        try:
+            self._apply_screening(iterate, screening, self._options.smallest_barrier)
+            complete_run(iterate, run)
+        except ConvergenceError:
+            return iterate.path.record_stage(SECURED, Outcome.FAILED)
+        return iterate.path.record_stage(SECURED, Outcome.CONVERGED)
+
     def _apply_screening(self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float) -> None:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
-        rows = _fit_rows(iterate, screening.point, select_row_pairs(screening.pairs, terminal_count, options))
-        security = SecurityModel(self._task.policy, rows, bool(self._reserve_solve_count))
+        pairs = select_row_pairs(screening.pairs, terminal_count, options)
+        rows = fit_rows(iterate.point, screening.point, pairs, options)
+        if (previous := iterate.problem.security) and len(previous.rows):
+            rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
+        security = SecurityModel(self._task.policy, rows, self._reserve.is_needed)
         error = screening.assessment.largest_error_pu
         barrier = float(np.clip(options.barrier_per_error * error, smallest_barrier, options.largest_barrier))
         stored = export_iterate(iterate.problem, iterate.master)
@@ -132,6 +144,10 @@ class SecurityPasses:
         iterate.master = master
         iterate.recenter(barrier)
         iterate.screen_limits()
+
+
+def _has_reserve(iterate: CoupledIterate) -> bool:
+    return bool(iterate.problem.security and iterate.problem.security.has_reactive_reserve)
 
 
 def _is_near_optimum(iterate: CoupledIterate) -> bool:
@@ -147,7 +163,7 @@ def _screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final
     options, network = iterate.options.security, iterate.problem.network
     state = describe_rows(iterate.point, task.policy)
     point = task.create_point(build_solution(iterate.problem, iterate.master, *iterate.power.T.copy()))
-    terminal_pairs, bus_pairs = _split_pairs(2 * len(network.branches.from_index), state)
+    terminal_pairs, bus_pairs = split_pairs(2 * len(network.branches.from_index), state)
     query = ScreeningQuery(
         task.outages,
         listed_overload=np.inf,
@@ -155,49 +171,41 @@ def _screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final
         candidate_overload=-options.candidate_flow_distance,
         candidate_voltage_excess_pu=-options.candidate_voltage_distance_pu,
         candidate_count=options.new_row_count,
-        watched_terminals=terminal_pairs,
+        watched_terminals=np.unique(terminal_pairs, axis=0),
         watched_buses=np.unique(bus_pairs, axis=0),
     )
     findings = task.screen_outages(point, query, may_be_final=may_be_final)
     pairs = collect_pairs(point.network, findings, state)
-    assessment = assess_pairs(pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1))
+    assessment = assess_pairs(
+        pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1), options.error_weight
+    )
     return _Screening(point, state, pairs, assessment, int(np.count_nonzero(~findings.outages.is_converged)))
 
 
 def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
     if not (families := point.constraints.list_families(OutageLimits)):
-        return RowState(NO_ROWS.outage, NO_ROWS.monitor, NO_ROWS.offset, NO_ROWS.limit, NO_ROWS.limit)
+        return RowState(NO_ROWS.outage, NO_ROWS.monitor, NO_ROWS.offset, NO_ROWS.limit, NO_ROWS.limit, NO_ROWS.slot > 0)
     (family, indices), problem = families[0], point.problem
     rows, price = family.rows, compute_excess_prices(problem.network, policy, family.rows.monitor >> 1)
     limit = rows.limit + rows.limit_slope * point.iterate.x[family.voltage_variable]
     share = point.iterate.z[indices] / (problem.cost_scale * price)
-    return RowState(rows.outage, rows.monitor, family.values, limit, share)
+    return RowState(rows.outage, rows.monitor, family.values, limit, share, rows.slot > 0)
 
 
 def _price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
     state, terminal_count = describe_rows(point, policy), len(point.formulation.terminal_bus)
-    (terminal_pairs, bus_pairs), is_flow = _split_pairs(terminal_count, state), state.monitor < terminal_count
+    (terminal_pairs, bus_pairs), is_flow = split_pairs(terminal_count, state), state.monitor < terminal_count
     sign = decode_voltage_monitors(terminal_count, state.monitor[~is_flow])[1]
     terminal_price = policy.overload_price_per_mvah * state.price_share[is_flow]
     bus_price = sign * policy.voltage_price_per_pu_h * state.price_share[~is_flow]
-    return SecurityRows(terminal_pairs, terminal_price, bus_pairs, bus_price)
+    security = point.problem.security
+    return SecurityRows(
+        *_merge_cuts(terminal_pairs, terminal_price),
+        *_merge_cuts(bus_pairs, bus_price),
+        bool(security and security.has_reactive_reserve),
+    )
 
 
-def _split_pairs(terminal_count: int, pairs: Pairs | RowState) -> tuple[IntegerArray, IntegerArray]:
-    """Return [pair, (outage, terminal)] of the flows, and [pair, (outage, bus)] of the voltages."""
-    is_flow = pairs.monitor < terminal_count
-    bus = decode_voltage_monitors(terminal_count, pairs.monitor[~is_flow])[0]
-    return np.column_stack([pairs.outage, pairs.monitor])[is_flow], np.column_stack([pairs.outage[~is_flow], bus])
-
-
-def _fit_rows(iterate: CoupledIterate, point: OperatingPoint, pairs: Pairs) -> OutageRows:
-    """Return rows that have the values of ``pairs`` at ``iterate``, and the factors of ``point``."""
-    state, terminal_count = iterate.point.state, len(iterate.point.formulation.terminal_bus)
-    is_flow, factor = pairs.monitor < terminal_count, np.empty((len(pairs.outage), 2, 2), complex)
-    factor[is_flow], by_voltage = OutageScreener(point).compute_factors(*_split_pairs(terminal_count, pairs))
-    factor[~is_flow] = decode_voltage_monitors(terminal_count, pairs.monitor[~is_flow])[1][:, None, None] * by_voltage
-    slope = compute_limit_slopes(point.network, pairs)
-    limit = pairs.limit - slope * state.x[list_monitored_voltages(state.model, pairs.monitor)]
-    rows = OutageRows(pairs.outage, pairs.monitor, factor, np.zeros(len(limit), complex), limit, slope)
-    sums = list_row_values(state.model, rows)
-    return replace(rows, offset=pairs.value - sums.compute_values(state.x, state.terminal_power[sums.part_terminal]))
+def _merge_cuts(pairs: IntegerArray, price: FloatArray) -> tuple[IntegerArray, FloatArray]:
+    distinct, owner = np.unique(pairs, axis=0, return_inverse=True)
+    return distinct, np.bincount(owner, price, len(distinct)).astype(float)

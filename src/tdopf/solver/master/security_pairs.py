@@ -9,7 +9,12 @@ from tdopf.model.branch_ratings import get_current_limits
 from tdopf.model.screening import FlowTable, ScreeningFindings, VoltageTable
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.options import SecurityOptions
-from tdopf.solver.transmission.outage_rows import VOLTAGE_MIRROR_PU, compute_pair_keys, encode_voltage_monitors
+from tdopf.solver.transmission.outage_rows import (
+    VOLTAGE_MIRROR_PU,
+    compute_pair_keys,
+    decode_voltage_monitors,
+    encode_voltage_monitors,
+)
 
 PRICED_SHARE = 0.99  # An element is priced if its rows' prices add up to this part of the price of its excess.
 BINDING_SHARE = 1e-4  # A row binds if it has this part.
@@ -23,6 +28,7 @@ class RowState(NamedTuple):
     value: ComplexArray
     limit: FloatArray
     price_share: FloatArray  # The multiplier over the price of the excess.
+    is_cut: BoolArray
 
 
 class Pairs(NamedTuple):
@@ -33,8 +39,8 @@ class Pairs(NamedTuple):
     value: ComplexArray
     limit: FloatArray
     scale: FloatArray  # The unit of a relative excess: the limit of a flow, and 1 for a voltage.
-    row: IntegerArray  # Its index among the present rows, or -1.
-    price_share: FloatArray
+    has_row: BoolArray
+    price_share: FloatArray  # Of all of its rows.
     is_solved: BoolArray  # Otherwise the outage has no power flow, and the value is that of the row.
 
     @property
@@ -43,6 +49,12 @@ class Pairs(NamedTuple):
 
     def select_pairs(self, indices: IntegerArray | BoolArray) -> "Pairs":
         return Pairs._make(column[indices] for column in self)
+
+    def find_rows(self, state: RowState) -> tuple[IntegerArray, IntegerArray]:
+        """Return the rows of ``state`` that have a pair here, and the index of that pair."""
+        keys, row_keys = compute_pair_keys(self.outage, self.monitor), compute_pair_keys(state.outage, state.monitor)
+        rows, order = np.flatnonzero(np.isin(row_keys, keys)), np.argsort(keys)
+        return rows, order[np.searchsorted(keys, row_keys[rows], sorter=order)]
 
     def label_elements(self) -> tuple[IntegerArray, IntegerArray]:
         """Return the first pair of each element, and each pair's index among the elements."""
@@ -54,49 +66,52 @@ class Assessment(NamedTuple):
     # In $/h: by how much the cost with the true penalties exceeds the bound that the rows' multipliers give.
     gap: float
     largest_error_pu: float  # The largest change of an element's excess that correcting its rows can cause.
+    hidden_penalty: float  # In $/h: the true penalties less those of the rows.
 
 
 def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, state: RowState) -> Pairs:
     """Return the candidates of ``findings``, and the pair of each row whose monitor is still energised."""
-    terminal_count, row_keys = 2 * len(network.branches.from_index), compute_pair_keys(state.outage, state.monitor)
+    terminal_count = 2 * len(network.branches.from_index)
     flows = FlowTable.concatenate_rows([findings.watched_flows, findings.flows])
     voltages = VoltageTable.concatenate_rows([findings.watched_voltages, findings.voltages])
     voltage = np.where(voltages.is_upper, 0.0, VOLTAGE_MIRROR_PU) + np.where(voltages.is_upper, 1, -1) * np.array(
         [voltages.voltage_pu, voltages.limit_pu]
     )
-    is_kept = np.isin(state.outage, findings.outages.outage[~findings.outages.is_converged])
+    is_kept = np.isin(state.outage, findings.outages.outage[~findings.outages.is_converged]) & ~state.is_cut
     outage = np.concatenate([flows.outage, voltages.outage, state.outage[is_kept]])
     voltage_monitor = encode_voltage_monitors(terminal_count, voltages.bus, voltages.is_upper)
     monitor = np.concatenate([flows.terminal, voltage_monitor, state.monitor[is_kept]])
     value = np.concatenate([flows.power_mva / network.base_mva, voltage[0], state.value[is_kept]])
     limit = np.concatenate([flows.limit_mva / network.base_mva, voltage[1], state.limit[is_kept]])
-    keys, row = compute_pair_keys(outage, monitor), np.full(len(outage), -1)
-    _, distinct = np.unique(keys, return_index=True)
-    _, matches, rows = np.intersect1d(keys[distinct], row_keys, assume_unique=True, return_indices=True)
-    row[distinct[matches]] = rows
-    scale, is_solved = np.where(monitor < terminal_count, limit, 1.0), np.arange(len(row)) < len(row) - is_kept.sum()
-    pairs = Pairs(outage, monitor, value, limit, scale, row, np.append(state.price_share, 0.0)[row], is_solved)
+    count, distinct = len(outage), np.unique(compute_pair_keys(outage, monitor), return_index=True)[1]
+    scale, is_solved = np.where(monitor < terminal_count, limit, 1.0), np.arange(count) < count - is_kept.sum()
+    pairs = Pairs(outage, monitor, value, limit, scale, np.zeros(count, np.bool_), np.zeros(count), is_solved)
     pairs = pairs.select_pairs(distinct[np.isfinite(limit[distinct])])
+    rows, indices = pairs.find_rows(state)
+    pairs.has_row[indices] = True
+    np.add.at(pairs.price_share, indices, state.price_share[rows])
     return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
 
 
-def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray) -> Assessment:
+def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray, error_weight: float) -> Assessment:
     """``excess_price`` is that of each pair's element."""
     if not len(pairs.outage):
-        return Assessment(0.0, 0.0, 0.0)
+        return Assessment(0.0, 0.0, 0.0, 0.0)
     (first, owner), excess = pairs.label_elements(), pairs.excess
     is_priced = np.bincount(owner, pairs.price_share) >= PRICED_SHARE
     is_binding = pairs.price_share >= BINDING_SHARE
     allowed = np.maximum.reduceat(np.where(is_binding & is_priced[owner], excess, 0.0), first).clip(0.0)
 
-    def compute_gaps(excess: FloatArray) -> FloatArray:
-        return np.maximum.reduceat(excess, first).clip(0.0) - np.bincount(owner, pairs.price_share * excess)
-
-    # The barrier leaves the rows a gap of their own, which no pass would remove.
-    modelled = np.append(abs(state.value) - state.limit, 0.0)[pairs.row]
-    gaps = (compute_gaps(excess) - compute_gaps(modelled)).clip(0.0)
+    rows, indices = pairs.find_rows(state)
+    share, modelled, is_cut = state.price_share[rows], (abs(state.value) - state.limit)[rows], state.is_cut[rows]
+    error, modelled_worst = abs(excess[indices] - modelled), np.zeros(len(first))
+    np.maximum.at(modelled_worst, owner[indices], modelled)
+    change = share * (excess[indices] - is_cut * error - modelled)
+    gaps = (excess[first].clip(0.0) - modelled_worst - np.bincount(owner[indices], change, len(first))).clip(0.0)
+    gaps += error_weight * np.bincount(owner[indices], share * error * ~is_cut, len(first))
     unpriced = (excess - allowed[owner]) / pairs.scale
-    return Assessment(float(unpriced.max()), float(gaps @ excess_price[first]), float(gaps.max()))
+    hidden_penalty = (excess[first].clip(0.0) - modelled_worst) @ excess_price[first]
+    return Assessment(*map(float, (unpriced.max(), gaps @ excess_price[first], gaps.max(), hidden_penalty)))
 
 
 def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions) -> Pairs:
@@ -106,7 +121,7 @@ def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions
     distance /= np.where(is_flow, options.candidate_flow_distance, options.candidate_voltage_distance_pu)
     is_binding, rank = pairs.price_share >= BINDING_SHARE, np.arange(len(owner)) - first[owner]
     is_candidate = (rank < options.new_row_count) & (distance < 1)
-    is_selected = is_binding | is_candidate | (pairs.row >= 0) & ((distance < 2) | ~pairs.is_solved)
+    is_selected = is_binding | is_candidate | pairs.has_row & ((distance < 2) | ~pairs.is_solved)
     order = np.lexsort((rank, ~is_binding & (rank > 0), ~is_selected, owner))
     return pairs.select_pairs(order[is_selected[order] & (rank < options.element_row_limit)])
 
@@ -118,3 +133,10 @@ def compute_limit_slopes(network: TransmissionNetwork, pairs: Pairs) -> FloatArr
     rows = rows[pairs.limit[rows] < network.branches.rating_mva[pairs.monitor[rows] >> 1] / network.base_mva]
     slopes[rows] = np.nan_to_num(currents[pairs.monitor[rows]] / network.base_mva, posinf=0.0)
     return slopes
+
+
+def split_pairs(terminal_count: int, pairs: Pairs | RowState) -> tuple[IntegerArray, IntegerArray]:
+    """Return [pair, (outage, terminal)] of the flows, and [pair, (outage, bus)] of the voltages."""
+    is_flow = pairs.monitor < terminal_count
+    bus = decode_voltage_monitors(terminal_count, pairs.monitor[~is_flow])[0]
+    return np.column_stack([pairs.outage, pairs.monitor])[is_flow], np.column_stack([pairs.outage[~is_flow], bus])

@@ -8,7 +8,7 @@ from tdopf.model.arrays import BoolArray
 from tdopf.model.security_task import SecurityTask
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.master.warm_start import is_warm_start_of
-from tdopf.solver.transmission.outage_rows import NO_ROWS, TABLE_WIDTH, OutageRows, decode_voltage_monitors
+from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, decode_voltage_monitors
 from tdopf.solver.transmission.problem import MasterProblem
 
 _FORMAT_VERSION = -1  # No version of ``warm_start.py`` has it, so a release without rows starts cold.
@@ -23,8 +23,8 @@ class CarriedRows(NamedTuple):
 def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
     if not (len(carried.rows) or carried.reserve_solve_count):
         return warm_start
-    header = [_FORMAT_VERSION, carried.reserve_solve_count, len(carried.rows)]
-    return np.append(header, carried.rows.encode_table()).tobytes() + warm_start
+    rows = carried.rows.encode_rows()
+    return np.append([_FORMAT_VERSION, carried.reserve_solve_count, len(rows)], rows).tobytes() + warm_start
 
 
 def detach_rows(
@@ -33,11 +33,11 @@ def detach_rows(
     """Return the master's own warm start, and those of its rows that apply to ``problem`` and ``task``."""
     if not warm_start or (stored := np.frombuffer(warm_start))[0] != _FORMAT_VERSION:
         return warm_start, CarriedRows()
-    end = _HEADER_LENGTH + TABLE_WIDTH * int(stored[2])
+    end = _HEADER_LENGTH + int(stored[2])
     warm_start = stored[end:].tobytes()
     if not (task and is_warm_start_of(problem, warm_start)):
         return warm_start, CarriedRows()
-    rows = OutageRows.decode_table(stored[_HEADER_LENGTH:end].reshape(-1, TABLE_WIDTH))
+    rows = OutageRows.decode_rows(stored[_HEADER_LENGTH:end])
     is_kept = np.isin(rows.outage, task.outages) & _find_monitors_in_service(problem.network, rows)
     return warm_start, CarriedRows(
         rows.select_rows(is_kept), int(stored[1]) * (task.policy.reactive_reserve_fraction > 0)

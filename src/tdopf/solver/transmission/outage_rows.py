@@ -3,21 +3,25 @@
 A *monitor* is a terminal, or ``terminal_count + 4 * bus + 2 * is_upper`` for a voltage limit. ``monitor >> 1`` is its
 *element*, which has one excess. A row's *value* is a complex function of the intact network's state:
 
-    own + sum(factor * (P, Q) of the lost element) + offset
+    own + sum(factor * (P, Q) of the lost element) + correction . x + offset
 
 ``own`` is the terminal's power, the voltage for an upper limit, or minus the voltage for a lower one, whose value is
 then ``VOLTAGE_MIRROR_PU`` less the voltage. So every row limits a magnitude from above.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Self
 
 import numpy as np
+from scipy import sparse
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 
 VOLTAGE_MIRROR_PU = 2.0
-_OUTAGE_BITS = 22
+_OUTAGE_BITS = 20
+SLOT_COUNT = 8
+_TABLE_WIDTH = 15
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +34,10 @@ class OutageRows:
     offset: ComplexArray
     limit: FloatArray  # The limit is this plus ``limit_slope`` times the voltage of the terminal's bus.
     limit_slope: FloatArray
+    slot: (
+        IntegerArray  # 0 for a pair's latest model. Its earlier ones, the *cuts*, have distinct slots below SLOT_COUNT.
+    )
+    correction: sparse.csr_array  # [row, variable of a bus or a generator], complex.
 
     def __len__(self) -> int:
         return len(self.outage)
@@ -37,19 +45,31 @@ class OutageRows:
     def select_rows(self, rows: IntegerArray | BoolArray) -> Self:
         return type(self)(*(getattr(self, column.name)[rows] for column in fields(self)))
 
-    def encode_table(self) -> FloatArray:
-        """Return one row of floats for each row."""
-        values = np.column_stack([self.factor.reshape(-1, 4), self.offset]).view(np.float64)
-        return np.column_stack([self.outage, self.monitor, self.limit, self.limit_slope, values])
+    @classmethod
+    def concatenate_rows(cls, tables: Sequence[Self]) -> Self:
+        columns = [np.concatenate([getattr(each, column.name) for each in tables]) for column in fields(cls)[:-1]]
+        return cls(*columns, sparse.vstack([each.correction for each in tables], format="csr"))
+
+    def encode_rows(self) -> FloatArray:
+        values, entries = np.column_stack([self.factor.reshape(-1, 4), self.offset]), self.correction.tocoo()
+        table = np.column_stack(
+            [self.outage, self.monitor, self.slot, self.limit, self.limit_slope, values.view(float)]
+        )
+        terms = np.column_stack([*entries.coords, entries.data.real, entries.data.imag])
+        return np.concatenate([entries.shape, table.ravel(), terms.ravel()])
 
     @classmethod
-    def decode_table(cls, table: FloatArray) -> Self:
-        (outage, monitor), values = table[:, :2].T.astype(np.int64), table[:, 4:].copy().view(np.complex128)
-        return cls(outage, monitor, values[:, :4].reshape(-1, 2, 2), values[:, 4], table[:, 2], table[:, 3])
+    def decode_rows(cls, stored: FloatArray) -> Self:
+        shape = int(stored[0]), int(stored[1])
+        table, terms = np.split(stored[2:], [_TABLE_WIDTH * shape[0]])
+        table, (row, variable, real, imaginary) = table.reshape(-1, _TABLE_WIDTH), terms.reshape(-1, 4).T
+        (outage, monitor, slot), values = table[:, :3].T.astype(np.int64), table[:, 5:].copy().view(complex)
+        correction = sparse.csr_array((real + 1j * imaginary, (row.astype(np.int64), variable.astype(np.int64))), shape)
+        factor, offset = values[:, :4].reshape(-1, 2, 2), values[:, 4]
+        return cls(outage, monitor, factor, offset, table[:, 3], table[:, 4], slot, correction)
 
 
-TABLE_WIDTH = 14
-NO_ROWS = OutageRows.decode_table(np.empty((0, TABLE_WIDTH)))
+NO_ROWS = OutageRows.decode_rows(np.zeros(2))
 
 
 def compute_pair_keys(outage: IntegerArray, monitor: IntegerArray) -> IntegerArray:

@@ -22,9 +22,11 @@ from tdopf.solver.transmission.constraints.terminal_sums import (
     list_terminal_variables,
 )
 from tdopf.solver.transmission.formulation import Formulation
-from tdopf.solver.transmission.outage_rows import OutageRows, compute_pair_keys, decode_voltage_monitors
+from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, compute_pair_keys, decode_voltage_monitors
 
 _LARGEST_EXCESS_PER_LIMIT = 1e3  # A priced variable needs a bound, which must never bind.
+# Rows of one excess can be almost parallel. With less, rounding gives the matrix a wrong inertia at the final barrier.
+_SMALLEST_REGULARIZATION = 1e-9
 _SMALLEST_MAGNITUDE_PU = 1e-6  # No row binds here, where the magnitude has no derivative.
 
 
@@ -73,7 +75,7 @@ class OutageLimits(BorderedFamily):
         return len(self.rows)
 
     def compute_keys(self) -> IntegerArray:
-        return compute_pair_keys(self.rows.outage, self.rows.monitor)
+        return SLOT_COUNT * compute_pair_keys(self.rows.outage, self.rows.monitor) + self.rows.slot
 
     def evaluate_rows(self, state: NetworkState, values: FloatArray) -> Self:
         sums, rows, x = self.sums, self.rows, state.x
@@ -102,6 +104,10 @@ class OutageLimits(BorderedFamily):
             power = compute_moved_power(state, self.sums.part_terminal, step, step_rotation)
             result -= abs(self.sums.compute_values(state.x + step, power)) / 2
 
+    def fill_regularization(self, largest: float, result: FloatArray) -> None:
+        super().fill_regularization(largest, result)
+        result += _SMALLEST_REGULARIZATION
+
     def compute_row_ranges(self, model: Formulation) -> FloatArray:
         is_flow = self.rows.monitor < len(model.terminal_bus)
         return np.where(is_flow, np.minimum(self.rows.limit + self.rows.limit_slope, 1.0), 0.1) * 0.1
@@ -109,7 +115,7 @@ class OutageLimits(BorderedFamily):
     def add_multipliers(
         self, network: TransmissionNetwork, state: NetworkState, z: FloatArray, multipliers: Multipliers
     ) -> None:
-        """Subtract, from each generator's margin, the price of its own outage."""
+        """Subtract, from each generator's margin, the price of the rows that depend on its output."""
         sums, start = self.sums, 2 * len(state.model.load)
         price = ((z * _compute_rotations(self.values))[sums.linear_row] * sums.linear_factor).real
         is_output = sums.linear_variable >= start
@@ -122,13 +128,16 @@ def list_row_values(model: Formulation, rows: OutageRows) -> RowValues:
     bus, sign = decode_voltage_monitors(terminal_count, rows.monitor[~is_flow])
     generator, by_output = rows.outage[~is_branch_lost] - terminal_count // 2, rows.factor[~is_branch_lost, 0]
     by_output[:, 0] += model.q_per_p[generator] * by_output[:, 1]
+    correction = rows.correction.tocoo()
     return RowValues(
         part_row=np.append(index[is_flow], index[is_branch_lost].repeat(2)),
         part_terminal=np.append(rows.monitor[is_flow], 2 * rows.outage[is_branch_lost, None] + [0, 1]),
         part_factor=np.vstack([np.tile([1, 1j], (is_flow.sum(), 1)), rows.factor[is_branch_lost].reshape(-1, 2)]),
-        linear_row=np.append(index[~is_flow], index[~is_branch_lost].repeat(2)),
-        linear_variable=np.append(2 * bus + 1, 2 * len(model.load) + 3 * generator[:, None] + [0, 1]),
-        linear_factor=np.append(sign, by_output),
+        linear_row=np.concatenate([index[~is_flow], index[~is_branch_lost].repeat(2), correction.row]),
+        linear_variable=np.concatenate(
+            [2 * bus + 1, (2 * len(model.load) + 3 * generator[:, None] + [0, 1]).ravel(), correction.col]
+        ),
+        linear_factor=np.concatenate([sign, by_output.ravel(), correction.data]),
         offset=rows.offset,
     )
 

@@ -1,0 +1,127 @@
+"""The rows that reproduce a screening: every row has its pair's value, and the most important ones its exact gradient."""
+
+from dataclasses import replace
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.linalg import norm
+
+from tdopf.model.arrays import BoolArray, ComplexArray, IntegerArray
+from tdopf.model.contingency import OperatingPoint
+from tdopf.solver.contingency.gradients import Gradients
+from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.master.security_pairs import Pairs, RowState, compute_limit_slopes, split_pairs
+from tdopf.solver.options import SecurityOptions
+from tdopf.solver.transmission.constraints.outages import list_monitored_voltages, list_row_values
+from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, decode_voltage_monitors
+from tdopf.solver.transmission.problem import MasterPoint
+
+_VOLTAGE_PER_POWER = 0.05  # The ratio of a dispatch's usual changes, which makes the terms of a correction comparable.
+
+
+def fit_rows(master: MasterPoint, point: OperatingPoint, pairs: Pairs, options: SecurityOptions) -> OutageRows:
+    """Return a row for each of ``pairs``, which were screened at ``master``, or ``point``."""
+    state, model, count = master.state, master.formulation, len(pairs.outage)
+    terminal_count, screener = len(model.terminal_bus), OutageScreener(point)
+    is_flow, factor = pairs.monitor < terminal_count, np.empty((count, 2, 2), complex)
+    factor[is_flow], factor[~is_flow] = screener.compute_factors(*split_pairs(terminal_count, pairs))
+
+    exact = np.flatnonzero(_choose_exact_pairs(pairs, options.exact_work_limit // len(model.load)))
+    exact, term_limit = (
+        exact[np.argsort(~is_flow[exact], kind="stable")],
+        options.correction_term_limit // (len(exact) or 1),
+    )
+    entries = [(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0, complex))]
+    for indices, gradients in screener.compute_gradients(*split_pairs(terminal_count, pairs.select_pairs(exact))):
+        factor[exact[indices]] = gradients.by_lost_branch
+        scale = np.where(is_flow[exact[indices]], 1.0, _VOLTAGE_PER_POWER) * options.smallest_correction
+        pair, variable, value = _list_correction(model, gradients, scale, term_limit)
+        entries.append((exact[indices[pair]], variable, value))
+    row, variable, value = map(np.concatenate, zip(*entries, strict=True))
+    sign = np.where(is_flow, 1.0, decode_voltage_monitors(terminal_count, pairs.monitor)[1])
+    shape = count, 2 * len(model.load) + 3 * len(model.generator_bus)
+    correction = sparse.csr_array((sign[row] * value, (row, variable)), shape)
+    correction.eliminate_zeros()
+
+    slope = compute_limit_slopes(point.network, pairs)
+    limit = pairs.limit - slope * state.x[list_monitored_voltages(model, pairs.monitor)]
+    factor, offset, slot = sign[:, None, None] * factor, np.zeros(count, complex), np.zeros(count, np.int64)
+    rows = OutageRows(pairs.outage, pairs.monitor, factor, offset, limit, slope, slot, correction)
+    sums = list_row_values(model, rows)
+    return replace(rows, offset=pairs.value - sums.compute_values(state.x, state.terminal_power[sums.part_terminal]))
+
+
+def add_cuts(
+    model: Formulation, rows: OutageRows, previous: OutageRows, state: RowState, pairs: Pairs, options: SecurityOptions
+) -> OutageRows:
+    """Return ``rows`` with those of ``previous``, whose state is given, that still bound their pairs from below.
+
+    A value has a kink where a generator reaches a reactive limit, and an optimum often lies on it. With one gradient
+    at a time, the passes would alternate between its sides.
+    """
+    kept, indices = pairs.find_rows(state)
+    excess = (abs(state.value) - state.limit)[kept] - pairs.excess[indices]
+    is_near = (pairs.price_share[indices] > options.cut_share) & (
+        abs(excess) < options.cut_distance * pairs.scale[indices]
+    )
+    is_kept = (is_near | (state.price_share[kept] > options.cut_share)) & pairs.is_solved[indices]
+    old, new = (_list_output_gradients(model, each) for each in (previous.select_rows(kept), rows.select_rows(indices)))
+    is_kept &= (np.diff(previous.correction.indptr)[kept] > 0) & (np.diff(rows.correction.indptr)[indices] > 0)
+    is_kept &= norm(old - new, axis=1) > options.smallest_cut_difference * (
+        norm(new, axis=1) + np.where(rows.monitor[indices] < len(model.terminal_bus), 1, _VOLTAGE_PER_POWER)
+    )
+    order = np.flatnonzero(is_kept)[np.lexsort((-state.price_share[kept[is_kept]], indices[is_kept]))]
+    order = order[np.arange(len(order)) - np.searchsorted(indices[order], indices[order]) < options.cut_limit]
+    cuts, indices = previous.select_rows(kept[order]), indices[order]
+    taken = np.zeros((len(pairs.outage), SLOT_COUNT), np.bool_)
+    taken[:, 0] = taken[indices, cuts.slot] = True
+    slot = np.where(cuts.slot > 0, cuts.slot, taken[indices].argmin(axis=1))
+    # A cut above its pair's value would exclude better points. It moves to the same distance below it.
+    cuts = replace(cuts, slot=slot, limit=cuts.limit + 2 * excess[order].clip(0.0))
+    return OutageRows.concatenate_rows([rows, cuts])
+
+
+def _list_output_gradients(model: Formulation, rows: OutageRows) -> sparse.csr_array:
+    """Return each row's derivatives by the powers of the lost element and of the generators."""
+    return sparse.hstack(
+        [sparse.csr_array(rows.factor.reshape(-1, 4)), rows.correction[:, 2 * len(model.load) :]], format="csr"
+    )
+
+
+def _choose_exact_pairs(pairs: Pairs, outage_limit: int) -> BoolArray:
+    """Mark the pairs of the outages whose rows have the largest prices."""
+    outages, owner = np.unique(pairs.outage, return_inverse=True)
+    weight = np.bincount(owner, pairs.price_share + ~pairs.has_row * (pairs.excess > 0), len(outages))
+    return np.isin(owner, np.argsort(-weight, kind="stable")[:outage_limit]) & pairs.is_solved
+
+
+def _list_correction(
+    model: Formulation, gradients: Gradients, threshold: np.ndarray, term_limit: int
+) -> tuple[IntegerArray, IntegerArray, ComplexArray]:
+    """Return (pair, variable, coefficient) of each pair's largest terms, of which each is a branch, bus or source."""
+    by_branch, by_voltage, by_source = gradients.by_branch, gradients.by_voltage, gradients.by_source
+    by_difference = abs(by_branch[..., 0]) + abs(by_branch[..., 1] - by_branch[..., 2]) / 2
+    by_mean = abs(by_branch[..., 1] + by_branch[..., 2])
+    size = np.hstack(
+        [
+            by_difference / abs(model.mutual_admittance[2 * gradients.branch]) + _VOLTAGE_PER_POWER * by_mean,
+            _VOLTAGE_PER_POWER * abs(by_voltage),
+            abs(by_source).sum(axis=2),
+        ]
+    )
+    if term_limit < size.shape[1]:
+        threshold = np.maximum(threshold, np.partition(size, -term_limit - 1, axis=1)[:, -term_limit - 1])
+    parts = np.split(size > threshold[:, None], np.cumsum([len(gradients.branch), len(gradients.bus)]), axis=1)
+    (branch_pair, branch), (bus_pair, bus), (source_pair, source) = map(np.nonzero, parts)
+    ends = model.terminal_bus.reshape(-1, 2)[gradients.branch[branch]].astype(np.int64)
+    by_output, generator = by_source[source_pair, source], gradients.source[source]
+    by_output[:, 0] += model.q_per_p[generator] * by_output[:, 1]
+    variables = [
+        2 * ends[:, [0, 1, 0, 1]] + [0, 0, 1, 1],
+        2 * gradients.bus[bus] + 1,
+        2 * len(model.load) + 3 * generator[:, None] + [0, 1],
+    ]
+    values = [by_branch[branch_pair, branch][:, [0, 0, 1, 2]] * [1, -1, 1, 1], by_voltage[bus_pair, bus], by_output]
+    pair = np.concatenate([branch_pair.repeat(4), bus_pair, source_pair.repeat(2)])
+    return pair, np.concatenate(variables, axis=None), np.concatenate(values, axis=None)
