@@ -121,6 +121,8 @@ class OutageScreener:
 
         It omits the pairs without a power flow, and those for which ``compute_factors`` returns 0.
         """
+        if not (len(terminal_pairs) or len(bus_pairs)):
+            return
         pairs, phasors = np.vstack([terminal_pairs, bus_pairs]), dict[int, ComplexArray]()
         is_flow, outages = np.arange(len(pairs)) < len(terminal_pairs), np.unique(pairs[:, 0])
         self.screen_outages(

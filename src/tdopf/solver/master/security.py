@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import OVERLOAD_THRESHOLD, SecurityPolicy, SecurityRows
@@ -20,6 +20,7 @@ from tdopf.solver.master.security_pairs import (
     Pairs,
     RowState,
     assess_pairs,
+    choose_exact_pairs,
     collect_pairs,
     select_row_pairs,
     split_pairs,
@@ -52,7 +53,7 @@ class SecurityPasses:
 
     def __init__(self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows) -> None:
         self._task, self._options, self._carried = task, options, carried
-        self._coarse_count, self._reserve = 0, carried.reserve
+        self.begin_run()
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
@@ -61,7 +62,7 @@ class SecurityPasses:
 
     def begin_run(self) -> None:
         self._coarse_count = self._options.coarse_pass_limit
-        self._reserve = self._carried.reserve
+        self._reserve, self._has_corrected_rows = self._carried.reserve, False
 
     def choose_largest_weight(self, problem: MasterProblem) -> float:
         """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
@@ -109,8 +110,18 @@ class SecurityPasses:
             self._reserve = self._reserve.record_collapses(screening.collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):
             return True
-        tolerated_gap = options.relative_gap * abs(iterate.compute_objective())
+        tolerated_gap = _compute_tolerated_gap(iterate)
         return assessment.unpriced_excess > options.unpriced_tolerance or assessment.gap > tolerated_gap
+
+    def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
+        """In a large network, a row first gets a correction of its offset, which usually suffices."""
+        options, problem = self._options, iterate.problem
+        if problem.bus_count <= options.exact_bus_limit:
+            return np.ones(len(pairs.outage), np.bool_)
+        pairs = pairs._replace(error=pairs.error * (pairs.is_exact | self._has_corrected_rows))
+        price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
+        count_limit = options.exact_work_limit // problem.bus_count
+        return choose_exact_pairs(pairs, price, _compute_tolerated_gap(iterate), count_limit, options)
 
     def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, bool, float]:
         """A smaller value is better."""
@@ -130,7 +141,8 @@ class SecurityPasses:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
-        rows = fit_rows(iterate.point, screening.point, pairs, options)
+        rows = fit_rows(iterate.point, screening.point, pairs, self._choose_exact_pairs(iterate, pairs), options)
+        self._has_corrected_rows |= bool(len(screening.state.outage))
         if (previous := iterate.problem.security) and len(previous.rows):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed)
@@ -144,6 +156,13 @@ class SecurityPasses:
         iterate.master = master
         iterate.recenter(barrier)
         iterate.screen_limits()
+
+
+def _compute_tolerated_gap(iterate: CoupledIterate) -> float:
+    """A further pass costs more in a larger problem, so the tolerance grows with the work that the solve has done."""
+    options = iterate.options.security
+    work = iterate.iteration_count * (iterate.problem.bus_count + options.buses_per_feeder * len(iterate.replies))
+    return options.relative_gap * max(work / options.gap_work, 1.0) * max(abs(iterate.compute_objective()), 1.0)
 
 
 def _has_reserve(iterate: CoupledIterate) -> bool:
@@ -184,12 +203,20 @@ def _screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final
 
 def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
     if not (families := point.constraints.list_families(OutageLimits)):
-        return RowState(NO_ROWS.outage, NO_ROWS.monitor, NO_ROWS.offset, NO_ROWS.limit, NO_ROWS.limit, NO_ROWS.slot > 0)
+        return RowState(
+            NO_ROWS.outage,
+            NO_ROWS.monitor,
+            NO_ROWS.offset,
+            NO_ROWS.limit,
+            NO_ROWS.limit,
+            NO_ROWS.is_exact,
+            NO_ROWS.is_exact,
+        )
     (family, indices), problem = families[0], point.problem
     rows, price = family.rows, compute_excess_prices(problem.network, policy, family.rows.monitor >> 1)
     limit = rows.limit + rows.limit_slope * point.iterate.x[family.voltage_variable]
     share = point.iterate.z[indices] / (problem.cost_scale * price)
-    return RowState(rows.outage, rows.monitor, family.values, limit, share, rows.slot > 0)
+    return RowState(rows.outage, rows.monitor, family.values, limit, share, rows.slot > 0, rows.is_exact)
 
 
 def _price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:

@@ -20,21 +20,20 @@ from tdopf.solver.transmission.problem import MasterPoint
 _VOLTAGE_PER_POWER = 0.05  # The ratio of a dispatch's usual changes, which makes the terms of a correction comparable.
 
 
-def fit_rows(master: MasterPoint, point: OperatingPoint, pairs: Pairs, options: SecurityOptions) -> OutageRows:
+def fit_rows(
+    master: MasterPoint, point: OperatingPoint, pairs: Pairs, is_exact: BoolArray, options: SecurityOptions
+) -> OutageRows:
     """Return a row for each of ``pairs``, which were screened at ``master``, or ``point``."""
     state, model, count = master.state, master.formulation, len(pairs.outage)
     terminal_count, screener = len(model.terminal_bus), OutageScreener(point)
     is_flow, factor = pairs.monitor < terminal_count, np.empty((count, 2, 2), complex)
     factor[is_flow], factor[~is_flow] = screener.compute_factors(*split_pairs(terminal_count, pairs))
 
-    exact = np.flatnonzero(_choose_exact_pairs(pairs, options.exact_work_limit // len(model.load)))
-    exact, term_limit = (
-        exact[np.argsort(~is_flow[exact], kind="stable")],
-        options.correction_term_limit // (len(exact) or 1),
-    )
+    exact = np.append(*(np.flatnonzero(is_exact & pairs.is_solved & kind) for kind in (is_flow, ~is_flow)))
+    term_limit, is_exact = options.correction_term_limit // (len(exact) or 1), np.zeros(count, np.bool_)
     entries = [(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0, complex))]
     for indices, gradients in screener.compute_gradients(*split_pairs(terminal_count, pairs.select_pairs(exact))):
-        factor[exact[indices]] = gradients.by_lost_branch
+        factor[exact[indices]], is_exact[exact[indices]] = gradients.by_lost_branch, True
         scale = np.where(is_flow[exact[indices]], 1.0, _VOLTAGE_PER_POWER) * options.smallest_correction
         pair, variable, value = _list_correction(model, gradients, scale, term_limit)
         entries.append((exact[indices[pair]], variable, value))
@@ -47,7 +46,7 @@ def fit_rows(master: MasterPoint, point: OperatingPoint, pairs: Pairs, options: 
     slope = compute_limit_slopes(point.network, pairs)
     limit = pairs.limit - slope * state.x[list_monitored_voltages(model, pairs.monitor)]
     factor, offset, slot = sign[:, None, None] * factor, np.zeros(count, complex), np.zeros(count, np.int64)
-    rows = OutageRows(pairs.outage, pairs.monitor, factor, offset, limit, slope, slot, correction)
+    rows = OutageRows(pairs.outage, pairs.monitor, factor, offset, limit, slope, slot, is_exact, correction)
     sums = list_row_values(model, rows)
     return replace(rows, offset=pairs.value - sums.compute_values(state.x, state.terminal_power[sums.part_terminal]))
 
@@ -61,13 +60,13 @@ def add_cuts(
     at a time, the passes would alternate between its sides.
     """
     kept, indices = pairs.find_rows(state)
-    excess = (abs(state.value) - state.limit)[kept] - pairs.excess[indices]
+    excess = state.excess[kept] - pairs.excess[indices]
     is_near = (pairs.price_share[indices] > options.cut_share) & (
         abs(excess) < options.cut_distance * pairs.scale[indices]
     )
     is_kept = (is_near | (state.price_share[kept] > options.cut_share)) & pairs.is_solved[indices]
     old, new = (_list_output_gradients(model, each) for each in (previous.select_rows(kept), rows.select_rows(indices)))
-    is_kept &= (np.diff(previous.correction.indptr)[kept] > 0) & (np.diff(rows.correction.indptr)[indices] > 0)
+    is_kept &= previous.is_exact[kept] & rows.is_exact[indices]
     is_kept &= norm(old - new, axis=1) > options.smallest_cut_difference * (
         norm(new, axis=1) + np.where(rows.monitor[indices] < len(model.terminal_bus), 1, _VOLTAGE_PER_POWER)
     )
@@ -87,13 +86,6 @@ def _list_output_gradients(model: Formulation, rows: OutageRows) -> sparse.csr_a
     return sparse.hstack(
         [sparse.csr_array(rows.factor.reshape(-1, 4)), rows.correction[:, 2 * len(model.load) :]], format="csr"
     )
-
-
-def _choose_exact_pairs(pairs: Pairs, outage_limit: int) -> BoolArray:
-    """Mark the pairs of the outages whose rows have the largest prices."""
-    outages, owner = np.unique(pairs.outage, return_inverse=True)
-    weight = np.bincount(owner, pairs.price_share + ~pairs.has_row * (pairs.excess > 0), len(outages))
-    return np.isin(owner, np.argsort(-weight, kind="stable")[:outage_limit]) & pairs.is_solved
 
 
 def _list_correction(

@@ -29,6 +29,11 @@ class RowState(NamedTuple):
     limit: FloatArray
     price_share: FloatArray  # The multiplier over the price of the excess.
     is_cut: BoolArray
+    is_exact: BoolArray
+
+    @property
+    def excess(self) -> FloatArray:
+        return abs(self.value) - self.limit
 
 
 class Pairs(NamedTuple):
@@ -40,6 +45,8 @@ class Pairs(NamedTuple):
     limit: FloatArray
     scale: FloatArray  # The unit of a relative excess: the limit of a flow, and 1 for a voltage.
     has_row: BoolArray
+    is_exact: BoolArray  # Its row has the exact gradient.
+    error: FloatArray  # Of its row's excess; 0 without one.
     price_share: FloatArray  # Of all of its rows.
     is_solved: BoolArray  # Otherwise the outage has no power flow, and the value is that of the row.
 
@@ -85,11 +92,15 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     limit = np.concatenate([flows.limit_mva / network.base_mva, voltage[1], state.limit[is_kept]])
     count, distinct = len(outage), np.unique(compute_pair_keys(outage, monitor), return_index=True)[1]
     scale, is_solved = np.where(monitor < terminal_count, limit, 1.0), np.arange(count) < count - is_kept.sum()
-    pairs = Pairs(outage, monitor, value, limit, scale, np.zeros(count, np.bool_), np.zeros(count), is_solved)
+    pairs = Pairs(
+        outage, monitor, value, limit, scale, *np.zeros((2, count), np.bool_), *np.zeros((2, count)), is_solved
+    )
     pairs = pairs.select_pairs(distinct[np.isfinite(limit[distinct])])
     rows, indices = pairs.find_rows(state)
-    pairs.has_row[indices] = True
     np.add.at(pairs.price_share, indices, state.price_share[rows])
+    rows, indices = rows[~state.is_cut[rows]], indices[~state.is_cut[rows]]
+    pairs.has_row[indices], pairs.is_exact[indices] = True, state.is_exact[rows]
+    pairs.error[indices] = abs(pairs.excess[indices] - state.excess[rows])
     return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
 
 
@@ -103,12 +114,13 @@ def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray, error_
     allowed = np.maximum.reduceat(np.where(is_binding & is_priced[owner], excess, 0.0), first).clip(0.0)
 
     rows, indices = pairs.find_rows(state)
-    share, modelled, is_cut = state.price_share[rows], (abs(state.value) - state.limit)[rows], state.is_cut[rows]
+    share, modelled, is_cut = state.price_share[rows], state.excess[rows], state.is_cut[rows]
     error, modelled_worst = abs(excess[indices] - modelled), np.zeros(len(first))
     np.maximum.at(modelled_worst, owner[indices], modelled)
     change = share * (excess[indices] - is_cut * error - modelled)
     gaps = (excess[first].clip(0.0) - modelled_worst - np.bincount(owner[indices], change, len(first))).clip(0.0)
-    gaps += error_weight * np.bincount(owner[indices], share * error * ~is_cut, len(first))
+    # An error also shows that the gradient has changed, which only an exact row can follow.
+    gaps += error_weight * np.bincount(owner, pairs.price_share * pairs.error * pairs.is_exact)
     unpriced = (excess - allowed[owner]) / pairs.scale
     hidden_penalty = (excess[first].clip(0.0) - modelled_worst) @ excess_price[first]
     return Assessment(*map(float, (unpriced.max(), gaps @ excess_price[first], gaps.max(), hidden_penalty)))
@@ -124,6 +136,19 @@ def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions
     is_selected = is_binding | is_candidate | pairs.has_row & ((distance < 2) | ~pairs.is_solved)
     order = np.lexsort((rank, ~is_binding & (rank > 0), ~is_selected, owner))
     return pairs.select_pairs(order[is_selected[order] & (rank < options.element_row_limit)])
+
+
+def choose_exact_pairs(
+    pairs: Pairs, excess_price: FloatArray, tolerated_gap: float, count_limit: int, options: SecurityOptions
+) -> BoolArray:
+    """Mark the binding pairs that are exact already, and then those whose errors prevent the end of the passes."""
+    severity = pairs.price_share * pairs.error * excess_price / (options.significant_error_share * tolerated_gap)
+    is_violated = (pairs.excess > 0) & (pairs.price_share < PRICED_SHARE)
+    severity = np.maximum(severity, is_violated * pairs.error / (pairs.scale * options.unpriced_tolerance))
+    severity[pairs.is_exact & (pairs.price_share > options.cut_share)] += 1
+    is_exact = np.zeros(len(severity), np.bool_)
+    is_exact[np.argsort(-severity, kind="stable")[:count_limit]] = True
+    return is_exact & (severity >= 1)
 
 
 def compute_limit_slopes(network: TransmissionNetwork, pairs: Pairs) -> FloatArray:

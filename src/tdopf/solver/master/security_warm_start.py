@@ -1,5 +1,6 @@
 """The rows that a secured solve leaves to the next one. They precede the master's warm start."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -12,19 +13,33 @@ from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, decode_vo
 from tdopf.solver.transmission.problem import MasterProblem
 
 _FORMAT_VERSION = -1  # No version of ``warm_start.py`` has it, so a release without rows starts cold.
-_HEADER_LENGTH = 3
+_HEADER_LENGTH = 4
+
+
+class ReserveState(NamedTuple):
+    """The reactive reserve has a cost, so it applies only after more outages than before have had no power flow."""
+
+    fewest_collapses: float = math.inf  # Of any screening without the reserve. The first is of the plain optimum.
+    solve_count: int = 0  # This many solves keep the reserve, counting the present one.
+
+    @property
+    def is_needed(self) -> bool:
+        return self.solve_count > 0
+
+    def record_collapses(self, count: int, duration: int) -> "ReserveState":
+        if count > self.fewest_collapses:
+            return self._replace(solve_count=duration)
+        return self if self.is_needed else self._replace(fewest_collapses=count)
 
 
 class CarriedRows(NamedTuple):
     rows: OutageRows = NO_ROWS
-    reserve_solve_count: int = 0  # This many solves have the reactive reserve, counting the one that stores it.
+    reserve: ReserveState = ReserveState()
 
 
 def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
-    if not (len(carried.rows) or carried.reserve_solve_count):
-        return warm_start
     rows = carried.rows.encode_rows()
-    return np.append([_FORMAT_VERSION, carried.reserve_solve_count, len(rows)], rows).tobytes() + warm_start
+    return np.append([_FORMAT_VERSION, len(rows), *carried.reserve], rows).tobytes() + warm_start
 
 
 def detach_rows(
@@ -33,15 +48,14 @@ def detach_rows(
     """Return the master's own warm start, and those of its rows that apply to ``problem`` and ``task``."""
     if not warm_start or (stored := np.frombuffer(warm_start))[0] != _FORMAT_VERSION:
         return warm_start, CarriedRows()
-    end = _HEADER_LENGTH + int(stored[2])
+    end = _HEADER_LENGTH + int(stored[1])
     warm_start = stored[end:].tobytes()
     if not (task and is_warm_start_of(problem, warm_start)):
         return warm_start, CarriedRows()
     rows = OutageRows.decode_rows(stored[_HEADER_LENGTH:end])
     is_kept = np.isin(rows.outage, task.outages) & _find_monitors_in_service(problem.network, rows)
-    return warm_start, CarriedRows(
-        rows.select_rows(is_kept), int(stored[1]) * (task.policy.reactive_reserve_fraction > 0)
-    )
+    solve_count = max(int(stored[3]) - 1, 0) if task.policy.reactive_reserve_fraction else 0
+    return warm_start, CarriedRows(rows.select_rows(is_kept), ReserveState(float(stored[2]), solve_count))
 
 
 def _find_monitors_in_service(network: TransmissionNetwork, rows: OutageRows) -> BoolArray:

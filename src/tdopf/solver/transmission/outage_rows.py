@@ -21,7 +21,7 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 VOLTAGE_MIRROR_PU = 2.0
 _OUTAGE_BITS = 20
 SLOT_COUNT = 8
-_TABLE_WIDTH = 15
+_TABLE_WIDTH = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,6 +37,7 @@ class OutageRows:
     slot: (
         IntegerArray  # 0 for a pair's latest model. Its earlier ones, the *cuts*, have distinct slots below SLOT_COUNT.
     )
+    is_exact: BoolArray  # It has the gradient of its outage's solution, and not that of the intact network's Jacobian.
     correction: sparse.csr_array  # [row, variable of a bus or a generator], complex.
 
     def __len__(self) -> int:
@@ -53,7 +54,7 @@ class OutageRows:
     def encode_rows(self) -> FloatArray:
         values, entries = np.column_stack([self.factor.reshape(-1, 4), self.offset]), self.correction.tocoo()
         table = np.column_stack(
-            [self.outage, self.monitor, self.slot, self.limit, self.limit_slope, values.view(float)]
+            [self.outage, self.monitor, self.slot, self.is_exact, self.limit, self.limit_slope, values.view(float)]
         )
         terms = np.column_stack([*entries.coords, entries.data.real, entries.data.imag])
         return np.concatenate([entries.shape, table.ravel(), terms.ravel()])
@@ -63,10 +64,10 @@ class OutageRows:
         shape = int(stored[0]), int(stored[1])
         table, terms = np.split(stored[2:], [_TABLE_WIDTH * shape[0]])
         table, (row, variable, real, imaginary) = table.reshape(-1, _TABLE_WIDTH), terms.reshape(-1, 4).T
-        (outage, monitor, slot), values = table[:, :3].T.astype(np.int64), table[:, 5:].copy().view(complex)
+        (outage, monitor, slot), values = table[:, :3].T.astype(np.int64), table[:, 6:].copy().view(complex)
         correction = sparse.csr_array((real + 1j * imaginary, (row.astype(np.int64), variable.astype(np.int64))), shape)
         factor, offset = values[:, :4].reshape(-1, 2, 2), values[:, 4]
-        return cls(outage, monitor, factor, offset, table[:, 3], table[:, 4], slot, correction)
+        return cls(outage, monitor, factor, offset, table[:, 4], table[:, 5], slot, table[:, 3] > 0, correction)
 
 
 NO_ROWS = OutageRows.decode_rows(np.zeros(2))
