@@ -46,7 +46,7 @@ class Pairs(NamedTuple):
     scale: FloatArray  # The unit of a relative excess: the limit of a flow, and 1 for a voltage.
     has_row: BoolArray
     is_exact: BoolArray  # Its row has the exact gradient.
-    error: FloatArray  # Of its row's excess; 0 without one.
+    error: FloatArray  # Of the largest excess of its rows; 0 without one.
     price_share: FloatArray  # Of all of its rows.
     is_solved: BoolArray  # Otherwise the outage has no power flow, and the value is that of the row.
 
@@ -98,9 +98,13 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     pairs = pairs.select_pairs(distinct[np.isfinite(limit[distinct])])
     rows, indices = pairs.find_rows(state)
     np.add.at(pairs.price_share, indices, state.price_share[rows])
-    rows, indices = rows[~state.is_cut[rows]], indices[~state.is_cut[rows]]
-    pairs.has_row[indices], pairs.is_exact[indices] = True, state.is_exact[rows]
-    pairs.error[indices] = abs(pairs.excess[indices] - state.excess[rows])
+    pairs.has_row[indices], pairs.is_exact[indices], modelled = (
+        True,
+        state.is_exact[rows],
+        np.full(len(pairs.limit), -np.inf),
+    )
+    np.maximum.at(modelled, indices, state.excess[rows])
+    pairs.error[indices] = abs(pairs.excess - modelled)[indices]
     return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
 
 
