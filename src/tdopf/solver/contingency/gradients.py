@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.solver.contingency.block_lu import build_lane_factors, solve_sparse_columns
 from tdopf.solver.contingency.cases import CaseBuilder, Cases
 from tdopf.solver.contingency.island import Island
@@ -34,6 +34,19 @@ class Gradients(NamedTuple):
     source: IntegerArray
 
 
+class _SolvedCase(NamedTuple):
+    """By the rows, terminals and sources of its island. A lost bus keeps its voltage, and has no branch."""
+
+    voltage_pu: FloatArray
+    is_live: BoolArray
+    is_holding: BoolArray
+    is_closed: BoolArray
+    own_power: ComplexArray
+    transfer: ComplexArray
+    weight: FloatArray
+    lost_output: FloatArray  # [source, (P, Q)]: the part of a change before the outage that does not persist after it.
+
+
 def compute_gradients(
     builder: CaseBuilder,
     island: Island,
@@ -44,73 +57,79 @@ def compute_gradients(
     buses: IntegerArray,
 ) -> Gradients:
     """Return those of ``terminals``, and then of ``buses``, in the ``case`` whose solution is ``phasor``."""
-    graph, network, sources, count = island.graph, island.network, island.sources, len(island.graph.bus)
-    near, far, is_live = graph.near_row, graph.far_row, phasor[graph.bus] != 0
-    voltage = np.where(is_live, phasor[graph.bus], network.base_voltage)
-    is_closed = is_live[near] & (graph.terminal >> 1 != cases.outage[case])
-    transfer = is_closed * (network.mutual_admittance * voltage[far]).conj() * voltage[near]
-    own_power = is_closed * network.own_admittance.conj() * abs(voltage[near]) ** 2
-    shunt_power = island.shunt * abs(voltage) ** 2
+    graph, solved = island.graph, _describe_solution(builder, island, cases, case, phasor)
+    local, base_voltage_pu = graph.local_terminal[terminals], np.abs(island.network.base_voltage)
+    before = _differentiate_power(island, island.own_power, island.transfer, base_voltage_pu)
+    after = _differentiate_power(island, solved.own_power, solved.transfer, solved.voltage_pu)
+    adjoint = _solve_adjoints(island, solved, local, after[local], graph.row_of_bus[buses])
 
-    is_running, weight, changes = (
-        np.ones(len(sources.p), bool),
-        sources.weight[cases.direction[case]].copy(),
-        cases.get_changes(case),
-    )
-    changed = np.searchsorted(island.source_rows, cases.change_source[changes])
-    is_running[changed], weight[changed] = cases.change_is_running[changes], cases.change_weight_mw[changes]
-    has_range, source_row = sources.q_limits[:, 1] > sources.q_limits[:, 0], sources.site_row[sources.site]
-    has_range[sources.curve_source] = True
-    is_holding = np.bincount(source_row, has_range & is_running, count) > 0
-    is_holding &= abs(abs(voltage) - abs(network.base_voltage)) < _SETPOINT_TOLERANCE_PU
-    factors = island.factor_jacobian(own_power, transfer, shunt_power, is_holding, weight, is_live)
-
-    local, rows = graph.local_terminal[terminals], graph.row_of_bus[buses]
-    after = _differentiate_power(own_power, transfer, abs(voltage[near]), abs(voltage[far]))
-    unknown = np.column_stack([2 * near[local], 2 * near[local] + 1, 2 * far[local], 2 * far[local] + 1])
-    gradient = after[local][:, [0, 1, 0, 2]] * [1, 1, -1, 1] * np.where(unknown & 1, abs(voltage[unknown >> 1]), 1.0)
-    values = np.append(np.hstack([gradient.real, gradient.imag]), abs(voltage[rows]))
-    starts = np.append(4 * np.arange(2 * len(local)), 8 * len(local) + np.arange(len(rows) + 1))
-    columns = sparse.csc_array(
-        (values, np.append(unknown.repeat(2, axis=0), 2 * rows + 1), starts), (2 * count + 2, len(starts) - 1)
-    )
-    transposed = build_lane_factors(graph.pattern, factors, np.float64, is_transposed=True)
-    solution = solve_sparse_columns(transposed, columns, np.arange(count)).transpose(2, 0, 1)[: len(starts) - 1]
-    adjoint = np.vstack(
-        [solution[0 : 2 * len(local) : 2] + 1j * solution[1 : 2 * len(local) : 2], solution[2 * len(local) :]]
-    )
-    adjoint *= np.column_stack([is_live, is_live & ~is_holding])
-
-    magnitude = abs(network.base_voltage)
-    change = (
-        is_closed[:, None] * _differentiate_power(island.own_power, island.transfer, magnitude[near], magnitude[far])
-        - after
-    )
-    by_terminal = adjoint[:, near, :1] * change.real + adjoint[:, near, 1:] * change.imag
+    change = solved.is_closed[:, None] * before - after
+    by_terminal = adjoint[:, graph.near_row, :1] * change.real + adjoint[:, graph.near_row, 1:] * change.imag
     by_terminal[np.arange(len(local)), local] -= change[local]
     from_ends = np.flatnonzero(graph.terminal & 1 == 0)
     to_ends = graph.local_terminal[graph.terminal[from_ends] + 1]
-    shunt_change = 2 * island.shunt * (magnitude - abs(voltage))
-
-    demand = (own_power + transfer).real.sum() + (shunt_power + network.load).real[is_live].sum()
-    share = (demand - sources.p[is_running].sum()) * island.base_mva / (weight.sum() or np.inf)
-    share = np.clip(share * (1 - 2 * cases.direction[case]), -_LARGEST_RESERVE_SHARE, _LARGEST_RESERVE_SHARE)
-    is_sharing = builder.sources.is_generator[island.source_rows] & (weight > 0)
-    lost_output = np.column_stack([np.where(is_running, share * is_sharing, 1.0), has_range | ~is_running])
-    ports = graph.row_of_bus[cases.port_bus[case]]
+    shunt_change = 2 * island.shunt * (base_voltage_pu - solved.voltage_pu)
     return Gradients(
-        by_lost_branch=adjoint[:, ports] * (cases.open_terminal[case, :, None] >= 0),
+        by_lost_branch=adjoint[:, graph.row_of_bus[cases.port_bus[case]]] * (cases.open_terminal[case, :, None] >= 0),
         by_branch=by_terminal[:, from_ends] + by_terminal[:, to_ends][..., [0, 2, 1]] * [-1, 1, 1],
         by_voltage=adjoint[..., 0] * shunt_change.real + adjoint[..., 1] * shunt_change.imag,
-        by_source=-adjoint[:, source_row] * lost_output,
+        by_source=-adjoint[:, island.sources.site_row[island.sources.site]] * solved.lost_output,
         branch=graph.terminal[from_ends] >> 1,
         bus=graph.bus,
         source=island.source_rows,
     )
 
 
+def _describe_solution(
+    builder: CaseBuilder, island: Island, cases: Cases, case: int, phasor: ComplexArray
+) -> _SolvedCase:
+    graph, network, sources, changes = island.graph, island.network, island.sources, cases.get_changes(case)
+    near, is_live = graph.near_row, phasor[graph.bus] != 0
+    voltage = np.where(is_live, phasor[graph.bus], network.base_voltage)
+    voltage_pu, is_closed = np.abs(voltage), is_live[near] & (graph.terminal >> 1 != cases.outage[case])
+    transfer = is_closed * (network.mutual_admittance * voltage[graph.far_row]).conj() * voltage[near]
+    own_power = is_closed * network.own_admittance.conj() * voltage_pu[near] ** 2
+
+    is_running, weight = np.ones(len(sources.p), bool), sources.weight[cases.direction[case]].copy()
+    changed = np.searchsorted(island.source_rows, cases.change_source[changes])
+    is_running[changed], weight[changed] = cases.change_is_running[changes], cases.change_weight_mw[changes]
+    has_range = sources.q_limits[:, 1] > sources.q_limits[:, 0]
+    has_range[sources.curve_source] = True
+    is_holding = np.bincount(sources.site_row[sources.site], has_range & is_running, len(voltage)) > 0
+    is_holding &= abs(voltage_pu - abs(network.base_voltage)) < _SETPOINT_TOLERANCE_PU
+
+    # Every sharing generator uses this part of its reserve, which falls as its output moves toward that limit.
+    demand = (own_power + transfer).real.sum() + (island.shunt * voltage_pu**2 + network.load).real[is_live].sum()
+    share = (demand - sources.p[is_running].sum()) * island.base_mva / (weight.sum() or np.inf)
+    share = np.clip(share * (1 - 2 * cases.direction[case]), -_LARGEST_RESERVE_SHARE, _LARGEST_RESERVE_SHARE)
+    is_sharing = builder.sources.is_generator[island.source_rows] & (weight > 0)
+    lost_output = np.column_stack([np.where(is_running, share * is_sharing, 1.0), has_range | ~is_running])
+    return _SolvedCase(voltage_pu, is_live, is_holding, is_closed, own_power, transfer, weight, lost_output)
+
+
+def _solve_adjoints(
+    island: Island, solved: _SolvedCase, terminals: IntegerArray, derivatives: ComplexArray, rows: IntegerArray
+) -> ComplexArray:
+    """Return [pair, row, (P, Q)]: the change of each terminal's power, then of each row's voltage, per injection."""
+    graph, voltage_pu, flow_count = island.graph, solved.voltage_pu, 2 * len(terminals)
+    powers = solved.own_power, solved.transfer, island.shunt * voltage_pu**2
+    factors = island.factor_jacobian(*powers, solved.is_holding, solved.weight, solved.is_live)
+    near, far = 2 * graph.near_row[terminals], 2 * graph.far_row[terminals]
+    unknown = np.column_stack([near, near + 1, far, far + 1])
+    gradient = derivatives[:, [0, 1, 0, 2]] * [1, 1, -1, 1] * np.where(unknown & 1, voltage_pu[unknown >> 1], 1.0)
+    values = np.append(np.hstack([gradient.real, gradient.imag]), voltage_pu[rows])
+    starts = np.append(4 * np.arange(flow_count), 4 * flow_count + np.arange(len(rows) + 1))
+    shape = 2 * len(voltage_pu) + 2, flow_count + len(rows)
+    columns = sparse.csc_array((values, np.append(unknown.repeat(2, axis=0), 2 * rows + 1), starts), shape)
+    transposed = build_lane_factors(graph.pattern, factors, np.float64, is_transposed=True)
+    solution = solve_sparse_columns(transposed, columns, np.arange(len(voltage_pu))).transpose(2, 0, 1)
+    adjoint = np.vstack([solution[0:flow_count:2] + 1j * solution[1:flow_count:2], solution[flow_count : shape[1]]])
+    return adjoint * np.column_stack([solved.is_live, solved.is_live & ~solved.is_holding])
+
+
 def _differentiate_power(
-    own_power: ComplexArray, transfer: ComplexArray, near: FloatArray, far: FloatArray
+    island: Island, own_power: ComplexArray, transfer: ComplexArray, voltage_pu: FloatArray
 ) -> ComplexArray:
     """Return [terminal, (angle difference, near voltage, far voltage)]."""
+    near, far = voltage_pu[island.graph.near_row], voltage_pu[island.graph.far_row]
     return np.column_stack([1j * transfer, (2 * own_power + transfer) / near, transfer / far])

@@ -128,8 +128,8 @@ class Island:
         diagonal[graph.anchor_row, 0] += _ANCHOR_STIFFNESS
         index = 4 * (graph.terminal_block + block_count * (graph.near_row > graph.far_row))[:, None] + np.arange(4)
         upper, lower = np.bincount(index.ravel(), mutual.ravel(), 8 * block_count).astype(float).reshape(2, -1, 4)
-        weight = np.bincount(sources.site, weight if weight.any() else None)
-        upper[graph.find_blocks(sources.site_row, np.array(count)), 0] = -weight / weight.sum()
+        site_weight = np.bincount(sources.site, weight if weight.any() else None)
+        upper[graph.find_blocks(sources.site_row, np.array(count)), 0] = -site_weight / site_weight.sum()
         lower[graph.find_blocks(np.array(graph.anchor_row), np.array(count)), 0] = 1.0
         matrix = BlockMatrix(diagonal, upper, lower)
         factor_matrix(graph.pattern, matrix)

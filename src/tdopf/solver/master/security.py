@@ -91,11 +91,13 @@ class SecurityPasses:
             is_last = not (self._needs_revision(iterate, screening) and remaining_count)
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
                 if is_last:
-                    return
+                    break
                 best = iterate.save_solution(), screening
             if is_last or self._repeat_run(iterate, run, screening) == Outcome.FAILED:
-                iterate.restore_solution(best[0])
-                return
+                saved, screening = best
+                iterate.restore_solution(saved)
+                break
+        self._reserve = self._reserve.record_solution(screening.collapse_count)
 
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
@@ -107,7 +109,7 @@ class SecurityPasses:
     def _needs_revision(self, iterate: CoupledIterate, screening: _Screening) -> bool:
         options, assessment = self._options, screening.assessment
         if self._task.policy.reactive_reserve_fraction:
-            self._reserve = self._reserve.record_collapses(screening.collapse_count, options.reserve_solve_count)
+            self._reserve = self._reserve.record_screening(screening.collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):
             return True
         tolerated_gap = _compute_tolerated_gap(iterate)

@@ -1,4 +1,4 @@
-"""The rows that reproduce a screening: every row has its pair's value, and the most important ones its exact gradient."""
+"""The rows that reproduce a screening: each has its pair's value, and an exact one also its gradient."""
 
 from dataclasses import replace
 
@@ -6,7 +6,7 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import norm
 
-from tdopf.model.arrays import BoolArray, ComplexArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.solver.contingency.gradients import Gradients
 from tdopf.solver.contingency.screening import OutageScreener
@@ -23,7 +23,7 @@ _VOLTAGE_PER_POWER = 0.05  # The ratio of a dispatch's usual changes, which make
 def fit_rows(
     master: MasterPoint, point: OperatingPoint, pairs: Pairs, is_exact: BoolArray, options: SecurityOptions
 ) -> OutageRows:
-    """Return a row for each of ``pairs``, which were screened at ``master``, or ``point``."""
+    """Return a row for each of ``pairs``, which are of ``master``. ``point`` is the same state."""
     state, model, count = master.state, master.formulation, len(pairs.outage)
     terminal_count, screener = len(model.terminal_bus), OutageScreener(point)
     is_flow, factor = pairs.monitor < terminal_count, np.empty((count, 2, 2), complex)
@@ -89,7 +89,7 @@ def _list_output_gradients(model: Formulation, rows: OutageRows) -> sparse.csr_a
 
 
 def _list_correction(
-    model: Formulation, gradients: Gradients, threshold: np.ndarray, term_limit: int
+    model: Formulation, gradients: Gradients, threshold: FloatArray, term_limit: int
 ) -> tuple[IntegerArray, IntegerArray, ComplexArray]:
     """Return (pair, variable, coefficient) of each pair's largest terms, of which each is a branch, bus or source."""
     by_branch, by_voltage, by_source = gradients.by_branch, gradients.by_voltage, gradients.by_source

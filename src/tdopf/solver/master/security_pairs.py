@@ -81,9 +81,8 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     terminal_count = 2 * len(network.branches.from_index)
     flows = FlowTable.concatenate_rows([findings.watched_flows, findings.flows])
     voltages = VoltageTable.concatenate_rows([findings.watched_voltages, findings.voltages])
-    voltage = np.where(voltages.is_upper, 0.0, VOLTAGE_MIRROR_PU) + np.where(voltages.is_upper, 1, -1) * np.array(
-        [voltages.voltage_pu, voltages.limit_pu]
-    )
+    voltage = np.array([voltages.voltage_pu, voltages.limit_pu])
+    voltage = np.where(voltages.is_upper, voltage, VOLTAGE_MIRROR_PU - voltage)
     is_kept = np.isin(state.outage, findings.outages.outage[~findings.outages.is_converged]) & ~state.is_cut
     outage = np.concatenate([flows.outage, voltages.outage, state.outage[is_kept]])
     voltage_monitor = encode_voltage_monitors(terminal_count, voltages.bus, voltages.is_upper)
@@ -92,17 +91,13 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     limit = np.concatenate([flows.limit_mva / network.base_mva, voltage[1], state.limit[is_kept]])
     count, distinct = len(outage), np.unique(compute_pair_keys(outage, monitor), return_index=True)[1]
     scale, is_solved = np.where(monitor < terminal_count, limit, 1.0), np.arange(count) < count - is_kept.sum()
-    pairs = Pairs(
-        outage, monitor, value, limit, scale, *np.zeros((2, count), np.bool_), *np.zeros((2, count)), is_solved
-    )
+    (has_row, is_exact), (error, share) = np.zeros((2, count), np.bool_), np.zeros((2, count))
+    pairs = Pairs(outage, monitor, value, limit, scale, has_row, is_exact, error, share, is_solved)
     pairs = pairs.select_pairs(distinct[np.isfinite(limit[distinct])])
     rows, indices = pairs.find_rows(state)
     np.add.at(pairs.price_share, indices, state.price_share[rows])
-    pairs.has_row[indices], pairs.is_exact[indices], modelled = (
-        True,
-        state.is_exact[rows],
-        np.full(len(pairs.limit), -np.inf),
-    )
+    pairs.has_row[indices], pairs.is_exact[indices] = True, state.is_exact[rows]
+    modelled = np.full(len(pairs.limit), -np.inf)
     np.maximum.at(modelled, indices, state.excess[rows])
     pairs.error[indices] = abs(pairs.excess - modelled)[indices]
     return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))

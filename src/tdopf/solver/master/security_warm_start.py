@@ -19,17 +19,21 @@ _HEADER_LENGTH = 4
 class ReserveState(NamedTuple):
     """The reactive reserve has a cost, so it applies only after more outages than before have had no power flow."""
 
-    fewest_collapses: float = math.inf  # Of any screening without the reserve. The first is of the plain optimum.
+    # Of the plain optimum, or of a later solution without the reserve that had fewer.
+    tolerated_collapses: float = math.inf
     solve_count: int = 0  # This many solves keep the reserve, counting the present one.
 
     @property
     def is_needed(self) -> bool:
         return self.solve_count > 0
 
-    def record_collapses(self, count: int, duration: int) -> "ReserveState":
-        if count > self.fewest_collapses:
+    def record_screening(self, collapse_count: int, duration: int) -> "ReserveState":
+        if collapse_count > self.tolerated_collapses:
             return self._replace(solve_count=duration)
-        return self if self.is_needed else self._replace(fewest_collapses=count)
+        return self.record_solution(collapse_count) if math.isinf(self.tolerated_collapses) else self
+
+    def record_solution(self, collapse_count: int) -> "ReserveState":
+        return self if self.is_needed else ReserveState(min(self.tolerated_collapses, collapse_count))
 
 
 class CarriedRows(NamedTuple):

@@ -26,7 +26,7 @@ _TABLE_WIDTH = 16
 
 @dataclass(frozen=True, slots=True)
 class OutageRows:
-    """In per unit. The rows of an element are adjacent, with the worst first."""
+    """In per unit. Among the rows of an element, the worst and those that bind come first."""
 
     outage: IntegerArray  # As in ``model/screening.py``.
     monitor: IntegerArray
@@ -48,8 +48,9 @@ class OutageRows:
 
     @classmethod
     def concatenate_rows(cls, tables: Sequence[Self]) -> Self:
-        columns = [np.concatenate([getattr(each, column.name) for each in tables]) for column in fields(cls)[:-1]]
-        return cls(*columns, sparse.vstack([each.correction for each in tables], format="csr"))
+        names = [column.name for column in fields(cls) if column.name != "correction"]
+        columns = {name: np.concatenate([getattr(each, name) for each in tables]) for name in names}
+        return cls(**columns, correction=sparse.vstack([each.correction for each in tables], format="csr"))
 
     def encode_rows(self) -> FloatArray:
         values, entries = np.column_stack([self.factor.reshape(-1, 4), self.offset]), self.correction.tocoo()
