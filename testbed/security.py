@@ -10,6 +10,8 @@ from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import apply_post_outage_limits, select_outages
 from tdopf.model.shortage import subtract_shed_load
 from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.master.two_stage import solve_two_stage
+from tdopf.solver.serial_pool import SerialPool
 from testbed.oracle.security import solve_secure_opf
 
 
@@ -27,6 +29,13 @@ class NetworkScreening:
     def screen_outages(self, point, query, *, may_be_final):
         self.screening_count += 1
         return OutageScreener(point).screen_outages(query)
+
+
+def solve_secured(network, policy, warm_start=None, **arguments):
+    """Return the master's result, and the count of its screenings."""
+    task = NetworkScreening(network, policy)
+    result = solve_two_stage(network, (), (), SerialPool(()), warm_start=warm_start, security=task, **arguments)
+    return result, task.screening_count
 
 
 class SecurityOutcome(NamedTuple):

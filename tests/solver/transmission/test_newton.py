@@ -3,14 +3,18 @@
 import numpy as np
 import pytest
 
+from tdopf.model.security import SecurityPolicy
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.master.security_warm_start import detach_rows
 from tdopf.solver.transmission.constraints.angles import AngleLimits
+from tdopf.solver.transmission.constraints.security import SecurityModel
 from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterProblem, Softness
 from tdopf.solver.transmission.refinement import refine_direction
 from tdopf.solver.transmission.start import build_cold_start
+from testbed.security import NetworkScreening, solve_secured
 from testbed.shortages import add_emergency_ratings
 from tests.support.bordered_rows import add_random_rows
 from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, add_reserves, create_network
@@ -22,6 +26,7 @@ VARIANTS += ["reserves", "reserves_of_units", "interfaces", "shortage of reserve
 VARIANTS += ["current_limits", "shortage of base", "shortage of current_limits", "shortage of dc_lines"]
 BORDERED_VARIANTS = ["base", "all_generator_features", "dc_lines", "units_with_polygons", "voltage_dependent_limits"]
 VARIANTS += [f"bordered {variant}" for variant in [*BORDERED_VARIANTS, "fixed_generators", "shortage of base"]]
+VARIANTS += ["secured current_limits", "secured all_generator_features", "secured shortage of base"]
 
 
 def take_step(iterate, direction, primal_length, dual_length):
@@ -35,7 +40,19 @@ def take_step(iterate, direction, primal_length, dual_length):
     )
 
 
+def add_outage_rows(problem):
+    """Return ``problem`` with the rows of its secured optimum, and with the reactive reserve."""
+    network, policy = problem.network, SecurityPolicy(voltage_margin_pu=0.0, overload_price_per_mvah=20.0)
+    warm_start = solve_secured(network, policy)[0].warm_start
+    rows = detach_rows(warm_start, problem, NetworkScreening(network, policy))[1].rows
+    assert rows.correction.nnz
+    assert set(rows.monitor < 2 * len(network.branches.in_service)) == {False, True}
+    return problem.replace_security(SecurityModel(policy, rows, has_reactive_reserve=True))
+
+
 def create_problem(variant):
+    if variant.startswith("secured "):
+        return add_outage_rows(create_problem(variant.removeprefix("secured ")))
     if variant.startswith("bordered "):
         return add_random_rows(create_problem(variant.removeprefix("bordered ")))
     network = NETWORK_VARIANTS[variant.removeprefix("shortage of ")](create_network())
