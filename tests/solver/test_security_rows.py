@@ -113,7 +113,7 @@ def test_secure_network_has_the_plain_optimum_after_two_screenings():
 def test_outage_that_cuts_off_a_generator_constrains_the_surviving_network():
     network = update_rows(create_network(), "generators", 0, bus_index=LEAF_BUS)
     network = update_rows(network, "branches", LEAF_BRANCH, rating_mva=200.0)
-    policy = select_outages(replace(POLICY, rating_scale=1.0), branches=[LEAF_BRANCH])
+    policy = select_outages(replace(POLICY, rating_scale=0.6), branches=[LEAF_BRANCH])
     plain, secured = solve_transmission(network).solution, solve_secured(network, policy)[0].solution
     assert evaluate_security(network, policy, plain).penalty > 1000
     assert evaluate_security(network, policy, secured).penalty < 10
@@ -124,14 +124,14 @@ def test_small_parallel_circuit_is_secured_against_the_outage_of_a_large_one():
     small, large = BRANCH_COUNT - 1, BRANCH_COUNT - 2  # They are stored in opposite directions.
     network = update_rows(create_network(), "branches", small, resistance_pu=1.0, reactance_pu=8.0, charging_pu=0.0)
     network = update_rows(network, "branches", slice(None), rating_mva=200.0)
-    network, policy = update_rows(network, "branches", small, rating_mva=0.6), select_outages(POLICY, branches=[large])
+    network, policy = update_rows(network, "branches", small, rating_mva=0.6), select_outages(SecurityPolicy(), branches=[large])
     solution = solve_secured(network, policy)[0].solution
     assert list_binding_pairs(solution)[0] == {(large, small)}
     assert evaluate_security(network, policy, solution).unpriced_excess < OVERLOAD_THRESHOLD
 
 
 def test_each_side_of_a_voltage_limit_has_its_own_rows():
-    network = update_rows(create_weak_network(), "buses", 7, shunt_mvar=60.0)
+    network = update_rows(create_weak_network(), "buses", 7, shunt_mvar=25.0)
     rows = solve_secured(network, TIGHT_VOLTAGES)[0].solution.security_rows
     assert rows.bus_price.min() < -100
     assert rows.bus_price[rows.bus_pairs[:, 1] == 7].max() > 100

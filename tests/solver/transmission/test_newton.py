@@ -110,7 +110,8 @@ def test_direction_cancels_every_residual_to_first_order(variant, softness):
         return np.hstack([point.stationarity, point.balance.ravel(), point.slack_residual, moved.s * moved.z - target])
 
     assert system.regularization == 0
-    derivative = (evaluate_residuals(1e-5) - evaluate_residuals(-1e-5)) / 2e-5
+    near, far = ((evaluate_residuals(step) - evaluate_residuals(-step)) / (2 * step) for step in (1e-5, 2e-5))
+    derivative = (4 * near - far) / 3
     np.testing.assert_allclose(derivative, -evaluate_residuals(0), rtol=1e-6, atol=1e-6)
 
 

@@ -14,7 +14,7 @@ from tdopf.solver.interface import ConvergenceError, MasterResult, Operation
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
-from tdopf.solver.master.security_fitting import add_cuts, fit_rows
+from tdopf.solver.master.security_fitting import add_cuts, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
     Assessment,
     Pairs,
@@ -155,6 +155,7 @@ class SecurityPasses:
         iterate.problem.cost_scale = iterate.cost_scale
         master = import_iterate(iterate.problem, stored, barrier)
         assert master is not None
+        cover_violations(iterate.problem, master, barrier)
         iterate.master = master
         iterate.recenter(barrier)
         iterate.screen_limits()

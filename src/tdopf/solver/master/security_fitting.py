@@ -12,12 +12,20 @@ from tdopf.solver.contingency.gradients import Gradients
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.master.security_pairs import Pairs, RowState, compute_limit_slopes, split_pairs
 from tdopf.solver.options import SecurityOptions
-from tdopf.solver.transmission.constraints.outages import list_monitored_voltages, list_row_values
+from tdopf.solver.transmission.constraints.outages import (
+    OutageExcesses,
+    OutageLimits,
+    list_monitored_voltages,
+    list_row_values,
+)
 from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, decode_voltage_monitors
-from tdopf.solver.transmission.problem import MasterPoint
+from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
 _VOLTAGE_PER_POWER = 0.05  # The ratio of a dispatch's usual changes, which makes the terms of a correction comparable.
+_CUT_TOLERANCE = 2e-4  # A cut that is farther above its pair's value would hide better points.
+_SMALLEST_VIOLATION_PU, _SMALLEST_SLACK_PU, _COVERED_RATIO = 1e-4, 1e-3, 1.2
 
 
 def fit_rows(
@@ -60,25 +68,38 @@ def add_cuts(
     at a time, the passes would alternate between its sides.
     """
     kept, indices = pairs.find_rows(state)
-    excess = state.excess[kept] - pairs.excess[indices]
-    is_near = (pairs.price_share[indices] > options.cut_share) & (
-        abs(excess) < options.cut_distance * pairs.scale[indices]
-    )
-    is_kept = (is_near | (state.price_share[kept] > options.cut_share)) & pairs.is_solved[indices]
-    old, new = (_list_output_gradients(model, each) for each in (previous.select_rows(kept), rows.select_rows(indices)))
+    distance = (pairs.excess[indices] - state.excess[kept]) / pairs.scale[indices]
+    is_near = (pairs.price_share[indices] > options.cut_share) & (distance < options.cut_distance)
+    is_kept = (is_near | (state.price_share[kept] > options.cut_share)) & (distance > -_CUT_TOLERANCE)
     is_kept &= previous.is_exact[kept] & rows.is_exact[indices]
-    is_kept &= norm(old - new, axis=1) > options.smallest_cut_difference * (
-        norm(new, axis=1) + np.where(rows.monitor[indices] < len(model.terminal_bus), 1, _VOLTAGE_PER_POWER)
-    )
+    old, new = (_list_output_gradients(model, each) for each in (previous.select_rows(kept), rows.select_rows(indices)))
+    size = norm(new, axis=1) + np.where(rows.monitor[indices] < len(model.terminal_bus), 1, _VOLTAGE_PER_POWER)
+    is_kept &= norm(old - new, axis=1) > options.smallest_cut_difference * size
     order = np.flatnonzero(is_kept)[np.lexsort((-state.price_share[kept[is_kept]], indices[is_kept]))]
     order = order[np.arange(len(order)) - np.searchsorted(indices[order], indices[order]) < options.cut_limit]
     cuts, indices = previous.select_rows(kept[order]), indices[order]
     taken = np.zeros((len(pairs.outage), SLOT_COUNT), np.bool_)
     taken[:, 0] = taken[indices, cuts.slot] = True
     slot = np.where(cuts.slot > 0, cuts.slot, taken[indices].argmin(axis=1))
-    # A cut above its pair's value would exclude better points. It moves to the same distance below it.
-    cuts = replace(cuts, slot=slot, limit=cuts.limit + 2 * excess[order].clip(0.0))
-    return OutageRows.concatenate_rows([rows, cuts])
+    return OutageRows.concatenate_rows([rows, replace(cuts, slot=slot)])
+
+
+def cover_violations(problem: MasterProblem, iterate: MasterIterate, barrier: float) -> None:
+    """Raise each excess of ``iterate`` above the violations of its rows, and center those rows at ``barrier``.
+
+    From violated rows, the first step would try to remove excesses that no dispatch can, and lose the balances.
+    """
+    for limits, rows in problem.constraints.list_families(OutageLimits):
+        excesses, bounds = problem.constraints.get_family(OutageExcesses)
+        value, owner = problem.evaluate_point(iterate).inequality[rows], limits.excess_variable - excesses.start
+        growth = np.zeros(len(excesses.element))
+        np.maximum.at(growth, owner, -_COVERED_RATIO * value * (value < -_SMALLEST_VIOLATION_PU))
+        iterate.x[excesses.variables] += growth
+        grown, own = np.flatnonzero(growth), np.flatnonzero(growth[owner])
+        changed = np.append(bounds.start + grown, rows.start + own)
+        slack = np.maximum(value + growth[owner], _SMALLEST_SLACK_PU)
+        iterate.s[changed] = np.append(iterate.x[excesses.start + grown], slack[own])
+        iterate.z[changed] = barrier / iterate.s[changed]
 
 
 def _list_output_gradients(model: Formulation, rows: OutageRows) -> sparse.csr_array:

@@ -105,24 +105,25 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
 
 def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray, error_weight: float) -> Assessment:
     """``excess_price`` is that of each pair's element."""
+    rows, indices = pairs.find_rows(state)
+    void_gap = np.inf if (np.delete(state.price_share, rows) >= BINDING_SHARE).any() else 0.0  # Its limit is gone.
     if not len(pairs.outage):
-        return Assessment(0.0, 0.0, 0.0, 0.0)
+        return Assessment(0.0, void_gap, 0.0, 0.0)
     (first, owner), excess = pairs.label_elements(), pairs.excess
     is_priced = np.bincount(owner, pairs.price_share) >= PRICED_SHARE
     is_binding = pairs.price_share >= BINDING_SHARE
     allowed = np.maximum.reduceat(np.where(is_binding & is_priced[owner], excess, 0.0), first).clip(0.0)
 
-    rows, indices = pairs.find_rows(state)
     share, modelled, is_cut = state.price_share[rows], state.excess[rows], state.is_cut[rows]
-    error, modelled_worst = abs(excess[indices] - modelled), np.zeros(len(first))
+    change, modelled_worst = share * (excess[indices] - modelled), np.zeros(len(first))
+    change[is_cut] = change[is_cut].clip(max=0.0)  # A cut stays as it is, unless it is too high.
     np.maximum.at(modelled_worst, owner[indices], modelled)
-    change = share * (excess[indices] - is_cut * error - modelled)
     gaps = (excess[first].clip(0.0) - modelled_worst - np.bincount(owner[indices], change, len(first))).clip(0.0)
     # An error also shows that the gradient has changed, which only an exact row can follow.
     gaps += error_weight * np.bincount(owner, pairs.price_share * pairs.error * pairs.is_exact)
     unpriced = (excess - allowed[owner]) / pairs.scale
     hidden_penalty = (excess[first].clip(0.0) - modelled_worst) @ excess_price[first]
-    return Assessment(*map(float, (unpriced.max(), gaps @ excess_price[first], gaps.max(), hidden_penalty)))
+    return Assessment(*map(float, (unpriced.max(), gaps @ excess_price[first] + void_gap, gaps.max(), hidden_penalty)))
 
 
 def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions) -> Pairs:
