@@ -124,7 +124,10 @@ def test_small_parallel_circuit_is_secured_against_the_outage_of_a_large_one():
     small, large = BRANCH_COUNT - 1, BRANCH_COUNT - 2  # They are stored in opposite directions.
     network = update_rows(create_network(), "branches", small, resistance_pu=1.0, reactance_pu=8.0, charging_pu=0.0)
     network = update_rows(network, "branches", slice(None), rating_mva=200.0)
-    network, policy = update_rows(network, "branches", small, rating_mva=0.6), select_outages(SecurityPolicy(), branches=[large])
+    network, policy = (
+        update_rows(network, "branches", small, rating_mva=0.6),
+        select_outages(SecurityPolicy(), branches=[large]),
+    )
     solution = solve_secured(network, policy)[0].solution
     assert list_binding_pairs(solution)[0] == {(large, small)}
     assert evaluate_security(network, policy, solution).unpriced_excess < OVERLOAD_THRESHOLD

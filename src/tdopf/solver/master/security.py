@@ -14,7 +14,7 @@ from tdopf.solver.interface import ConvergenceError, MasterResult, Operation
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
-from tdopf.solver.master.security_fitting import add_cuts, cover_violations, fit_rows
+from tdopf.solver.master.security_fitting import add_cuts, correct_offsets, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
     Assessment,
     Pairs,
@@ -53,6 +53,7 @@ class SecurityPasses:
 
     def __init__(self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows) -> None:
         self._task, self._options, self._carried = task, options, carried
+        self._final_rows = NO_ROWS
         self.begin_run()
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
@@ -74,12 +75,15 @@ class SecurityPasses:
         if not (self._coarse_count and _is_near_optimum(iterate)):
             return False
         screening = _screen_iterate(iterate, self._task, may_be_final=False)
-        is_revised = self._needs_revision(iterate, screening)
-        self._coarse_count = (self._coarse_count - 1) * is_revised
-        if is_revised:
-            iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
-            self._apply_screening(iterate, screening, self._options.coarse_barrier)
-        return is_revised
+        if not self._needs_revision(iterate, screening, self._options.unpriced_tolerance):
+            self._coarse_count = 0
+            if security := _correct_offsets(iterate, screening):
+                _continue_with_rows(iterate, security, iterate.barrier)
+            return bool(security)
+        self._coarse_count -= 1
+        iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
+        self._apply_screening(iterate, screening, self._options.coarse_barrier)
+        return True
 
     def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
         """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
@@ -88,7 +92,7 @@ class SecurityPasses:
         best: tuple[CoupledIterate, _Screening] | None = None
         for remaining_count in reversed(range(self._options.final_pass_limit + 1)):
             screening = _screen_iterate(iterate, self._task, may_be_final=True)
-            is_last = not (self._needs_revision(iterate, screening) and remaining_count)
+            is_last = not (self._needs_revision(iterate, screening, self._options.final_tolerance) and remaining_count)
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
                 if is_last:
                     break
@@ -98,22 +102,23 @@ class SecurityPasses:
                 iterate.restore_solution(saved)
                 break
         self._reserve = self._reserve.record_solution(screening.collapse_count)
+        security = _correct_offsets(iterate, screening)
+        self._final_rows = security.rows if security else NO_ROWS
 
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
-        security, rows = iterate.problem.security, _price_rows(iterate.point, self._task.policy)
-        carried = CarriedRows(security.rows if security else NO_ROWS, self._reserve)
-        solution = replace(result.unpriced_solution, security_rows=rows)
-        return replace(result, unpriced_solution=solution, warm_start=attach_rows(result.warm_start, carried))
+        solution = replace(result.unpriced_solution, security_rows=_price_rows(iterate.point, self._task.policy))
+        warm_start = attach_rows(result.warm_start, CarriedRows(self._final_rows, self._reserve))
+        return replace(result, unpriced_solution=solution, warm_start=warm_start)
 
-    def _needs_revision(self, iterate: CoupledIterate, screening: _Screening) -> bool:
+    def _needs_revision(self, iterate: CoupledIterate, screening: _Screening, unpriced_tolerance: float) -> bool:
         options, assessment = self._options, screening.assessment
         if self._task.policy.reactive_reserve_fraction:
             self._reserve = self._reserve.record_screening(screening.collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):
             return True
         tolerated_gap = _compute_tolerated_gap(iterate)
-        return assessment.unpriced_excess > options.unpriced_tolerance or assessment.gap > tolerated_gap
+        return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
         """In a large network, a row first gets a correction of its offset, which usually suffices."""
@@ -150,22 +155,34 @@ class SecurityPasses:
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed)
         error = screening.assessment.largest_error_pu
         barrier = float(np.clip(options.barrier_per_error * error, smallest_barrier, options.largest_barrier))
-        stored = export_iterate(iterate.problem, iterate.master)
-        iterate.problem = iterate.full_problem = iterate.full_problem.replace_security(security)
-        iterate.problem.cost_scale = iterate.cost_scale
-        master = import_iterate(iterate.problem, stored, barrier)
-        assert master is not None
-        cover_violations(iterate.problem, master, barrier)
-        iterate.master = master
-        iterate.recenter(barrier)
-        iterate.screen_limits()
+        _continue_with_rows(iterate, security, barrier)
+
+
+def _correct_offsets(iterate: CoupledIterate, screening: _Screening) -> SecurityModel | None:
+    """Return the model of ``iterate`` with the same rows, at the values of ``screening``, or None without rows."""
+    if not (security := iterate.problem.security) or not len(security.rows):
+        return None
+    return security._replace(rows=correct_offsets(security.rows, screening.state, screening.pairs))
+
+
+def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrier: float) -> None:
+    stored = export_iterate(iterate.problem, iterate.master)
+    iterate.problem = iterate.full_problem = iterate.full_problem.replace_security(security)
+    iterate.problem.cost_scale = iterate.cost_scale
+    master = import_iterate(iterate.problem, stored, barrier)
+    assert master is not None
+    cover_violations(iterate.problem, master, barrier)
+    iterate.master = master
+    iterate.recenter(barrier)
+    iterate.screen_limits()
 
 
 def _compute_tolerated_gap(iterate: CoupledIterate) -> float:
     """A further pass costs more in a larger problem, so the tolerance grows with the work that the solve has done."""
     options = iterate.options.security
     work = iterate.iteration_count * (iterate.problem.bus_count + options.buses_per_feeder * len(iterate.replies))
-    return options.relative_gap * max(work / options.gap_work, 1.0) * max(abs(iterate.compute_objective()), 1.0)
+    relative_gap = min(options.relative_gap * max(work / options.gap_work, 1.0), options.largest_relative_gap)
+    return relative_gap * max(abs(iterate.compute_objective()), 1.0)
 
 
 def _has_reserve(iterate: CoupledIterate) -> bool:

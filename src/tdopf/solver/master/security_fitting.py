@@ -59,6 +59,15 @@ def fit_rows(
     return replace(rows, offset=pairs.value - sums.compute_values(state.x, state.terminal_power[sums.part_terminal]))
 
 
+def correct_offsets(rows: OutageRows, state: RowState, pairs: Pairs) -> OutageRows:
+    """Return ``rows``, whose state is given, with the largest excess of each pair's rows moved to the pair's own."""
+    own, indices = pairs.find_rows(state)
+    modelled, limit = np.full(len(pairs.outage), -np.inf), rows.limit.copy()
+    np.maximum.at(modelled, indices, state.excess[own])
+    limit[own] -= (pairs.excess - modelled)[indices]
+    return replace(rows, limit=limit)
+
+
 def add_cuts(
     model: Formulation, rows: OutageRows, previous: OutageRows, state: RowState, pairs: Pairs, options: SecurityOptions
 ) -> OutageRows:
