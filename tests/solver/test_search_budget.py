@@ -11,7 +11,7 @@ from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
 from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.grids import write_grid_directory
-from tests.solver import test_excess_prices, test_load_jumps
+from tests.solver import test_load_jumps
 from tests.solver.test_degraded_results import set_limits
 from tests.solver.test_documented_costs import create_device_grid
 from tests.solver.test_load_below_its_edge import CASE, SINGLE_LOAD_FEEDER
@@ -19,12 +19,6 @@ from tests.solver.test_load_below_its_edge import CASE, SINGLE_LOAD_FEEDER
 
 def create_holding_case(directory):
     return create_device_grid(directory, 0), None
-
-
-def create_held_limit_case(directory):
-    commands = ["New Generator.diesel bus1=town kv=12.47 kw=2000 pf=1"]
-    table = b"feeder,element,rating_scale,cost_per_mwh\nf0,line.main,0.315,\nf0,generator.diesel,,110\n"
-    return test_excess_prices.create_grid(directory, commands, overload_price_per_mvah=100), table
 
 
 def create_band_case(directory):
@@ -42,14 +36,13 @@ def create_load_side_case(directory):
     return set_limits(read_grid_directory(directory, process_count=1)), None
 
 
-@pytest.mark.parametrize("create_case", [create_holding_case, create_held_limit_case, create_load_side_case])
+@pytest.mark.parametrize("create_case", [create_holding_case, create_load_side_case])
 def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
     grid, table = create_case(tmp_path)
     forecast = parse_forecast(table, index_grid(grid)) if table else None
 
     def list_iteration_counts(iteration_budget):
-        # A release within the run would leave no limit for the search to release.
-        options = replace(DEFAULT_OPTIONS, release_barrier=0.0, search_work_limit=iteration_budget * len(grid.feeders))
+        options = replace(DEFAULT_OPTIONS, search_work_limit=iteration_budget * len(grid.feeders))
         files = solve_grid(grid, forecast, process_count=1, options=options)
         return [int(entry.split(":")[-1]) for entry in json.loads(files["summary.json"])["solve_path"]]
 
@@ -60,13 +53,12 @@ def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
         assert sum(list_iteration_counts(iteration_budget)) <= iteration_budget + sum(confinement_counts)
 
 
-@pytest.mark.parametrize("create_case", [create_holding_case, create_held_limit_case])
-def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path, create_case):
-    grid, table = create_case(tmp_path)
+def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path):
+    grid, table = create_holding_case(tmp_path)
     forecast = parse_forecast(table, index_grid(grid)) if table else None
 
     def solve_with_budget(iteration_budget):
-        options = replace(DEFAULT_OPTIONS, release_barrier=0.0, search_work_limit=iteration_budget * len(grid.feeders))
+        options = replace(DEFAULT_OPTIONS, search_work_limit=iteration_budget * len(grid.feeders))
         summary = json.loads(solve_grid(grid, forecast, process_count=1, options=options)["summary.json"])
         return summary["master_iterations"], any("search budget" in warning for warning in summary["warnings"])
 

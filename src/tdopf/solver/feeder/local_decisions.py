@@ -24,12 +24,12 @@ def solve_locally(subproblem: Subproblem, network: NetworkModel, *, is_recentere
 
 
 def settle_bands(subproblem: Subproblem, compliance: float) -> None:
-    """Revise the bands of a linearized ``subproblem`` with an excess until they suit its own solution.
+    """Revise the bands of a linearized ``subproblem``, and release its held limits, until they suit its solution.
 
     A step revises them before it is solved. Left to later rounds, each revision would be a kink for the master.
     """
     bands, scalars = subproblem.pricing.groups["band"], subproblem.scalars
-    if not bands.any():
+    if not (bands.any() or (len(bands) and scalars["barrier"] <= subproblem.options.release_barrier)):
         return
     network = get_network_model(subproblem, compliance)
     for _ in range(subproblem.options.band_revision_limit):

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from functools import partial
 
 from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.master.held_limits import release_held_limits
 from tdopf.solver.master.holding import compare_with_holding
 from tdopf.solver.master.load_sides import compare_with_band, confine_loads
 from tdopf.solver.master.loop import Observer
@@ -20,7 +19,6 @@ def refine_solution(
     """Leave the converged ``iterate`` at the best solution of the searches that its replies call for."""
     searches: dict[str, _Search] = {
         "devices_compared": compare_with_holding,
-        "limits_released": release_held_limits,
         "band_compared": compare_with_band,
         "loads_confined": partial(confine_loads, has_devices=has_devices),
     }

@@ -52,8 +52,7 @@ class Revision(IntEnum):
 
     START = 0  # Raise the band of a gross excess, which the duals do not show yet.
     RAISE = 1  # Raise a band whose duals are too large.
-    ADAPT = 2  # Also lower a band whose excess has shrunk. Once per round, so that a feeder cannot cycle by itself.
-    RELEASE = 3  # Like RAISE, and stop holding any limits above their price. The duals must be those of a solution.
+    ADAPT = 2  # Also lower a band whose excess has shrunk, and release limits. Unlike the others, it can cycle.
 
 
 @compile_inline
@@ -142,16 +141,6 @@ def find_largest_relative_price(arrays: PackedArrays, groups: RecordArray) -> fl
 
 
 @compile_subroutine
-def find_largest_held_price(arrays: PackedArrays, groups: RecordArray) -> float:
-    """Return the largest relative price of the groups whose limits hold. Above 1, an excess is cheaper."""
-    largest = 0.0
-    for group in groups:
-        if not group.band:
-            largest = max(largest, _compute_relative_price(arrays, group))
-    return largest
-
-
-@compile_subroutine
 def _compute_excess_norm(arrays: PackedArrays, group: Record) -> float:
     _, _, iterate, linearization, _ = unpack_arrays(arrays)
     total = 0.0
@@ -168,7 +157,7 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     tolerance = 2 * (options.band_hysteresis if barrier < options.rounding_barrier else 1.0)
     price = _compute_relative_price(arrays, group)
     first_excess = min(options.first_excess_per_root_barrier * math.sqrt(barrier), 1.0)
-    is_released = revision == Revision.RELEASE or (revision == Revision.ADAPT and barrier <= options.release_barrier)
+    is_released = revision == Revision.ADAPT and barrier <= options.release_barrier
     if not band and price > 1:
         first_excess *= _compute_mean_weight(arrays, group, price)
     if is_released and not band and price > 1:
