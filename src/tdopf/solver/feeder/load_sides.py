@@ -20,7 +20,7 @@ from tdopf.solver.feeder.local_descent import NetworkModel
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import write_reply
 from tdopf.solver.feeder.subproblem import Subproblem
-from tdopf.solver.protocol import LoadSide, Reply
+from tdopf.solver.protocol import LoadSide, Reply, Request
 
 _CONFINEMENT_PASS_LIMIT = 3  # Per round. Each confinement can move further loads onto their jumps.
 _BAND_GAIN_FRACTION = 0.02  # Of ``largest_side_cost``. For less, the band's many bounds are not worth their risk.
@@ -92,10 +92,11 @@ class SideSelector:
         subproblem: Subproblem,
         sides: LoadSides,
         set_sides: SideSetter,
-        compliance: float,
+        request: FloatArray,
     ) -> None:
         self._formulation, self._subproblem, self._sides, self._set_sides = formulation, subproblem, sides, set_sides
-        self._barrier, self._network = float(subproblem.scalars["barrier"]), get_network_model(subproblem, compliance)
+        self._barrier, self._bus_voltage = float(subproblem.scalars["barrier"]), float(request[Request.BOUNDARY_V])
+        self._network = get_network_model(subproblem, float(request[Request.NETWORK_COMPLIANCE]))
 
     def revise_sides(self, largest_cost: float) -> None:
         """``largest_cost`` is ``AdvanceParameters.largest_side_cost``."""
@@ -106,6 +107,7 @@ class SideSelector:
         cost, is_priced = price * options.jump_shift_pu, len(self._subproblem.pricing.groups) > 0
         is_affordable = price <= options.largest_bound_prices[is_priced] * self._formulation.size_mva
         if len(self._sides.ports) and not (largest_cost and is_affordable):
+            self._network = (self._bus_voltage, 0.0, self._network[2])  # The bounds have displaced both values.
             self._solve_with_sides(LoadSides(phase=SidePhase.DEFERRED), is_recentered=True)
             return
         if not largest_cost:
