@@ -52,7 +52,7 @@ results, one was dearer, by 7.7·10⁻⁵. The median is 24.5 iterations against
 
 | Search | Why |
 |---|---|
-| `devices_compared` | Only the network knows another bus voltage. With 200 feeders of the real day it ran in 6 of 22 solves, for 11-16 iterations. It now needs a possible gain of 10⁻⁵ |
+| `devices_compared` | Only the network knows another bus voltage. With 200 feeders of the real day it ran in 6 of 22 solves, for 11-16 iterations. It now needs a possible gain of 10⁻⁶. At 10⁻⁵, two inputs of `test_documented_costs.py` cost up to that much more than holding |
 | `band_compared` | If every excess is at a bus with loads near a jump, a side may decide whether the result is degraded, whatever the costs |
 | `loads_confined` | For those grids, and for a feeder whose inner side the bus's limits exclude: `tests/solver/test_load_jumps.py` has both |
 
