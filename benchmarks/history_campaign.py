@@ -1,4 +1,4 @@
-"""Run the campaign of partitions and host failures with any seed and length. Requires root and iproute2.
+"""Run the campaign of partitions, failed and slow hosts with any seed and length. Requires root, iproute2 and strace.
 
     python -m benchmarks.history_campaign OUTPUT_DIR --seed 2 --rounds 5
 

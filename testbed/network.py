@@ -48,6 +48,17 @@ class VirtualNetwork:
                     stack.callback(self.run_ip, source, f"neighbour delete {neighbour}")
             yield
 
+    @contextmanager
+    def limit_link(self, name: str, megabits_per_second: float) -> Iterator[None]:
+        """Limit the rate of the host's link in both directions."""
+        parameters = f"tbf rate {megabits_per_second}mbit burst 16k latency 50ms".split()
+        with ExitStack() as stack:
+            for namespace, device in ((name, "eth0"), (_BRIDGE, f"veth-{name}")):
+                command, target = ["tc", "-netns", self.prefix + namespace, "qdisc"], ["dev", device, "root"]
+                subprocess.run([*command, "add", *target, *parameters], check=True)
+                stack.callback(subprocess.run, [*command, "delete", *target], check=True)
+            yield
+
 
 @contextmanager
 def create_network(host_names: Iterable[str]) -> Iterator[VirtualNetwork]:

@@ -2,7 +2,8 @@
 
 Faults end on progress, not after a time: a minority's lasts until every workload has run one whole cycle within it,
 and a majority's until every gateway has failed to serve. A slow machine therefore runs longer, and covers the same.
-With five hosts, a second one is paused during each minority's fault.
+With five hosts, a second one is paused during each minority's fault. While one host's clock is wrong, another has a
+slow link or disk.
 """
 
 import random
@@ -11,7 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -19,10 +20,12 @@ from typing import cast
 
 import pytest
 
+from tdopf.api.errors import UnavailableError
+from tdopf.cluster.etcd.messages import EtcdError
 from testbed.clocks import enable_clock_faults
 from testbed.cluster import RunningCluster, start_cluster, wait_until
 from testbed.deployment import RunningDeployment, start_deployment
-from testbed.history import workloads
+from testbed.history import faults, workloads
 from testbed.history.backups import Backup, check_restoration, try_backup
 from testbed.history.checker import collect_messages
 from testbed.history.events import Event, History, Operation
@@ -145,16 +148,24 @@ class _Campaign:
             host_name = self._deployment.config.get_node(get_leader(self._deployment, audit.grid_name)).host
             url = next(url for url in audit.urls if f"//{self._deployment.network.addresses[host_name]}:" in url)
             time.sleep(self._generator.uniform(0.0, 1.0))
-            with inject_fault(self._deployment, host_name), ExitStack() as stack:
+            with ExitStack() as stack:
                 peer_names = sorted(self._deployment.network.addresses.keys() - {host_name})
-                if name in MINORITY_FAULTS and len(peer_names) >= 4:
+                has_spare_host, observe_slow_host = len(peer_names) >= 4, None
+                resource, slow_down_host = faults.SLOW_FAULTS.get(name, (None, None))
+                if resource and slow_down_host:
+                    peer_names.remove(slow_name := faults.choose_slow_host(self._deployment, host_name))
+                    stack.enter_context(slow_down_host(self._deployment, slow_name))
+                    observe_slow_host = partial(faults.observe_slow_host, self._deployment, slow_name, resource)
+                stack.enter_context(inject_fault(self._deployment, host_name))
+                if name in MINORITY_FAULTS and has_spare_host:
                     stack.enter_context(pause_host(self._deployment, self._generator.choice(peer_names)))
                 started = time.time()
+                outcomes = _collect_outcomes(observe_slow_host) if observe_slow_host else frozenset()
                 if name in MINORITY_FAULTS:
                     self._wait_for_cycles(started)
                 else:
                     self._record_outage()
-                self.faults.append(Fault(name, url, started, time.time()))
+                self.faults.append(Fault(name, url, started, time.time(), resource, outcomes))
             self._deployment.wait_until_ready(timeout=workloads.PROGRESS_TIMEOUT_SECONDS)
             self.workloads["forecasts"].run_cycle()
 
@@ -184,6 +195,15 @@ class _Campaign:
             for backup in reversed(self.backups)
             if any(fault.started < backup.started and backup.ended < fault.ended for fault in self.faults)
         )
+
+
+def _collect_outcomes(observe_slow_host: Callable[[], frozenset[str]]) -> frozenset[str]:
+    """Return the outcomes so far, once every expected one has occurred or the timeout has passed."""
+    outcomes, end_time = frozenset[str](), time.monotonic() + workloads.PROGRESS_TIMEOUT_SECONDS
+    while outcomes != faults.SLOW_HOST_OUTCOMES and time.monotonic() < end_time:
+        with suppress(UnavailableError, EtcdError):
+            outcomes |= observe_slow_host()
+    return outcomes
 
 
 def _read_restored_grid(cluster: RunningCluster, audit: Recorder) -> list[Event]:

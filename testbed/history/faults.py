@@ -2,16 +2,19 @@
 
 import itertools
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.context import ClusterContext
 from testbed.clocks import set_clock_error
-from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
+from testbed.cluster import INFRASTRUCTURE_ROLES, find_etcd_leader, wait_until
 from testbed.deployment import RunningDeployment
 from testbed.history.workloads import PROGRESS_TIMEOUT_SECONDS
+from testbed.slow_disks import delay_fsyncs
 from testbed.solving_cluster import suspend_processes
 
 
@@ -23,6 +26,9 @@ class Fault:
     url: str  # Of the affected host's gateway.
     started: float
     ended: float
+    # Of a second host with a slow disk or link: "disk" or "link", and what ``observe_slow_host`` has seen.
+    slow_resource: str | None = None
+    slow_host_outcomes: frozenset[str] = frozenset()
 
 
 def _list_peers(deployment: RunningDeployment, host_name: str) -> list[str]:
@@ -85,6 +91,57 @@ def _has_clock_problem(client: Client) -> bool:
     return any("clock" in problem for problem in client.get_health().problems)
 
 
+def slow_down_disk(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
+    """Delay the fsyncs of the host's replicas."""
+    names = [node.name for node in deployment.config.get_host_nodes(host_name) if node.role in INFRASTRUCTURE_ROLES]
+    return delay_fsyncs(map(deployment.get_pid, names), 0.15)
+
+
+def slow_down_link(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
+    return deployment.network.limit_link(host_name, 20.0)
+
+
+def choose_slow_host(deployment: RunningDeployment, excluded_name: str) -> str:
+    """Return a host with a coordinator, and make its member etcd's leader. Both leaders then have to move."""
+    config = deployment.config
+    host_name = next(node.host for node in config.get_nodes(Role.COORDINATOR) if node.host != excluded_name)
+    member = next(node for node in config.get_nodes(Role.ETCD) if node.host == host_name)
+
+    async def transfer_leadership(context: ClusterContext) -> bool:
+        with suppress(EtcdError, RuntimeError):
+            if (leader := config.get_node(await find_etcd_leader(context))) == member:
+                return True
+            post = context.etcd.endpoints.post_to_member
+            member_id = (await post(member.address, "maintenance/status", {}))["header"]["member_id"]
+            await post(leader.address, "maintenance/transfer-leadership", {"targetID": member_id})
+        return False
+
+    wait_until(lambda: deployment.run(transfer_leadership))
+    return host_name
+
+
+def observe_slow_host(deployment: RunningDeployment, host_name: str, resource: str) -> frozenset[str]:
+    """Return what has become of the slow host, as a gateway of another host and its own etcd member report it."""
+    config, address = deployment.config, deployment.network.addresses[host_name]
+    member = next(node for node in config.get_nodes(Role.ETCD) if node.host == host_name)
+    urls, ca_file = (
+        [url for url in deployment.urls if f"//{address}:" not in url],
+        deployment.directory.authority_certificate_path,
+    )
+    with Client(urls, deployment.tokens.admin, ca_file=ca_file) as client:
+        health = client.get_health()
+    status = deployment.run(
+        lambda context: context.etcd.endpoints.post_to_member(member.address, "maintenance/status", {})
+    )
+    leader_hosts = {config.get_node(grid.leader).host for grid in health.grids.values() if grid}
+    outcomes = {
+        "named by health": resource in health.slow_resources[host_name],
+        "etcd led elsewhere": status.get("leader") not in (None, status["header"]["member_id"]),
+        "grids led elsewhere": bool(leader_hosts) and host_name not in leader_hosts,
+    }
+    return frozenset(name for name, has_occurred in outcomes.items() if has_occurred)
+
+
 Injector = Callable[[RunningDeployment, str], AbstractContextManager[None]]
 MINORITY_FAULTS: dict[str, Injector] = {
     "isolate_host": isolate_host,
@@ -95,3 +152,9 @@ MINORITY_FAULTS: dict[str, Injector] = {
     "slow_clock": partial(shift_clock, error_seconds=-86_400.0),
 }
 MAJORITY_FAULTS: dict[str, Injector] = {"isolate_all_hosts": isolate_all_hosts, "kill_all_hosts": kill_all_hosts}
+# Each slows a second host during the named fault, which costs a majority nothing, so that the campaign gets no longer.
+SLOW_FAULTS: dict[str, tuple[str, Injector]] = {
+    "fast_clock": ("link", slow_down_link),
+    "slow_clock": ("disk", slow_down_disk),
+}
+SLOW_HOST_OUTCOMES = frozenset({"named by health", "etcd led elsewhere", "grids led elsewhere"})

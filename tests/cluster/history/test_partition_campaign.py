@@ -10,7 +10,9 @@ from testbed.history.coverage import find_coverage_gaps
 
 SEED = 1
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not all(map(shutil.which, ("ip", "tc", "strace"))), reason="requires root, iproute2 and strace"
+)
 
 
 @pytest.fixture(scope="module")
