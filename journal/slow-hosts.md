@@ -42,8 +42,23 @@ Three hosts in network namespaces, 60 feeders, four cores of a busy machine. The
 | 100 Mbit/s | | | 6 |
 | Fsyncs of 100; 350; 480; 2,000 ms | 1.2; 2.3; 3.7; 2.8 | 0.4-1.0 | 7 at 100 ms, 12 at 2,000 ms |
 
+With one host down and fsyncs of 400 ms on a second, the longest pause of reads is 2.9 s.
+
+## Idle CPU
+
+Three hosts and one small grid; 60 s, scaled to five minutes. Both versions ran at once on four saturated cores, which inflates every figure.
+
+| Core-seconds | etcd | Gateways | Supervisors | Coordinators | Storage | Total |
+|---|---|---|---|---|---|---|
+| 7d6e674d | 26.5 | 15.1 | 9.2 | 9.2 | 4.9 | 65 |
+| With the samples | 27.6 | 15.7 | 11.6 | 9.7 | 4.9 | 70 |
+
+The target of 20 is missed under these conditions, with or without the samples. Most of it is Raft's heartbeats and the periodic reads of tokens, watches and leases.
+
 ## Open
 
-- A client of the slow host's gateway is served over the slow link, until its own timeout makes it fail over.
+- **With one host down, fsyncs of 1 s or more on a second stop the reads:** for 17-35 s of 35, on saturated cores. Such an fsync exceeds etcd's election timeout.
+  The guess that a slow leader would be stable, and should therefore keep the leadership, did not help: 29 s.
+- A client that knows only the slow host's gateway is served over the slow link. Others fail over, because that gateway's `/readyz` fails.
 - A link is compared only with others, so with two hosts left of three, no link is named.
 - A sudden rise of one host's round trip counts as a slow link for about 20 s.

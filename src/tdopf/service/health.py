@@ -20,6 +20,7 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.slow_host_votes import read_slow_hosts
+from tdopf.cluster.runtime.slow_hosts import Cause
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM
 from tdopf.model.case_status import CaseStatus
@@ -32,6 +33,7 @@ from tdopf.service.views import convert_record
 _MIN_DAYS_UNTIL_FULL = 14
 _MAX_REASON_LENGTH, _MAX_LISTED_FEEDERS = 200, 10
 _SUPERVISOR_TIMEOUT_SECONDS = 2.0  # As for a node.
+_VOTE_TIMEOUT_SECONDS = 0.15  # A client waits 0.25 s for the readiness.
 _GATEWAY_TIMEOUT_SECONDS, _READINESS_WAIT_SECONDS = 2.0, 1.5
 
 
@@ -47,6 +49,22 @@ class HealthProbe:
     async def _find_readiness_problem(self) -> str | None:
         if self._context.directory.has_token_replacement_record():
             return TOKEN_REPLACEMENT_PROBLEM
+        problems = await asyncio.gather(self._find_quorum_problem(), self._find_link_problem())
+        return next(filter(None, problems), None)
+
+    async def _find_link_problem(self) -> str | None:
+        """Send clients and load balancers to a faster gateway. This one still serves those that know no other."""
+        try:
+            slow_hosts = await asyncio.wait_for(read_slow_hosts(self._context), _VOTE_TIMEOUT_SECONDS)
+        except TimeoutError:
+            return None
+        slow_names = {host.name for host in slow_hosts if host.cause is Cause.LINK}
+        gateway_hosts = {node.host for node in self._context.config.get_nodes(Role.GATEWAY)}
+        if slow_names and self._context.directory.read_host_name() in slow_names and gateway_hosts - slow_names:
+            return "this gateway's host has a slow link"
+        return None
+
+    async def _find_quorum_problem(self) -> str | None:
         try:
             await asyncio.gather(self._catalog.store.read_all_grids(), self._catalog.store.get_marks())
         except UNAVAILABLE_ERRORS:
