@@ -33,7 +33,7 @@ from testbed.public_data import PUBLIC_DATA_DIRECTORY
 from testbed.security import evaluate_security, solve_reference, solve_secured
 
 LOAD_STEP, LOAD_NOISE = 0.005, 0.01
-DIFFERENCE_MW = 0.5
+DIFFERENCE_MW = 0.2  # A decrease, because the congested cases cannot serve more load.
 CONVERGED = SolverOptions(security=SecurityOptions(relative_gap=1e-7, final_pass_limit=30))
 
 
@@ -99,12 +99,12 @@ def compare_with_reference(name: str) -> str:
     total_cost, price, errors = compute_total_cost(network, result), result.solution.price_per_mwh, []
     for bus in np.argsort(price)[np.linspace(0, np.count_nonzero(~np.isnan(price)) - 1, 5).astype(int)]:
         costs = []
-        for change_mw in (DIFFERENCE_MW, -DIFFERENCE_MW):
+        for change_mw in (0.0, -DIFFERENCE_MW):
             load_mw = network.buses.load_mw + change_mw * (np.arange(len(price)) == bus)
             changed = replace(network, buses=replace(network.buses, load_mw=load_mw))
             converged = solve_secured(changed, policy, result.warm_start, options=CONVERGED)[0]
             costs.append(compute_total_cost(changed, converged))
-        difference = (costs[0] - costs[1]) / (2 * DIFFERENCE_MW)
+        difference = (costs[0] - costs[1]) / DIFFERENCE_MW
         errors.append(abs(price[bus] - difference) / max(abs(difference), np.nanmedian(abs(price))))
     start_time = time.process_time()
     try:

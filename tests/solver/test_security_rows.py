@@ -145,8 +145,12 @@ def test_warm_start_carries_the_rows():
     first, cold_count = solve_secured(network, POLICY)
     network = update_rows(network, "buses", slice(None), load_mw=1.002 * network.buses.load_mw)
     second, warm_count = solve_secured(network, POLICY, first.warm_start)
+    no_passes = SolverOptions(security=SecurityOptions(coarse_pass_limit=0, final_pass_limit=0))
+    unscreened = solve_secured(network, POLICY, first.warm_start, options=no_passes)[0]
     assert second.statistics.warm_started
-    assert warm_count == 2 < cold_count
+    assert warm_count < cold_count
+    assert second.statistics.master_iterations < first.statistics.master_iterations
+    assert list_binding_pairs(unscreened.solution) == list_binding_pairs(first.solution)
     expected = compute_total_cost(network, POLICY, solve_secured(network, POLICY)[0])
     assert compute_total_cost(network, POLICY, second) == pytest.approx(expected, rel=1e-3)
 
