@@ -205,7 +205,7 @@ def is_feasible(
 ) -> bool:
     """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
     iterate = CoupledIterate(
-        MasterProblem(network, replace(options, network_amount_tolerance=np.inf)).permit_shortage(shortage),
+        MasterProblem(network, replace(options, needs_amounts=False)).permit_shortage(shortage),
         Attachment(network, feeder_names, feeder_bus_numbers),
         pool,
         path,

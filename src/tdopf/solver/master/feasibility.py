@@ -87,6 +87,8 @@ def _compute_limit_excess(iterate: CoupledIterate) -> float:
 def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
     """Return whether the amounts are accurate, and no feeder's violation is small enough to be due to the barrier."""
     options, bus_index = iterate.options, iterate.attachment.bus_index
+    if not options.needs_amounts:
+        return certificate.is_accurate(options.significant_error_fraction)
     # The other feeders of a bus count too, because their gradients show a conflict.
     mismatch = iterate.master.voltage[bus_index] - iterate.replies[:, Reply.ANCHOR_V]
     is_violated = certificate.feeder_violations > options.feasibility_tolerance
