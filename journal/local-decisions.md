@@ -57,3 +57,16 @@ results, one was dearer, by 7.7·10⁻⁵. The median is 24.5 iterations against
 | `loads_confined` | For those grids, and for a feeder whose inner side the bus's limits exclude: `tests/solver/test_load_jumps.py` has both |
 
 With priced limits, a side that the bus's limits exclude by less than about 10⁻³ pu can fail the run before its price shows that. The result is then published by `tightened`, which decides nothing locally.
+
+## On an unseen seed
+
+Seed 4759 at full scale, with `[shortage]` and the feeders' own shedding; one chain for each window, without a paired run.
+
+| Warm solves | Iterations |
+|---|---|
+| 16:35-17:10 | 24, 13, 12, 14, 17, 15, 13, 13 |
+| 19:00-19:35 | 27, 18, 14, 13, 15, 16, 20, 15 |
+| A new shortage at 19:40, of 209 MW | 39 |
+| Its next four intervals | 72, 53, 39, and 36 plus 69 of a rejected `without_shedding` |
+
+On the real day with 200 feeders (seed 4523, 22 warm solves), the median fell from 16 to 13 iterations and the maximum from 46 to 30. That run still had the early lift.

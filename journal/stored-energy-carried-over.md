@@ -26,5 +26,5 @@ an earlier coordinator that takes over a started case keeps its initial state, w
 **Tests.** `tests/local/test_stored_energy.py`, `tests/service/test_origins.py`, and `test_carried_energy_is_that_of_the_engines_storage`.
 
 **Tests that assumed the reset.** Those that expect equal optima from equal tables now state each battery's energy, which gives them their earlier inputs. One is worth a later look: with
-carried energy, the second forecast of `test_many_feeders.py` at negative offers stalls for four iterations in one feeder at a barrier of 1.5e-5. It is published after a diagnosis and a cold run,
-in 45 iterations instead of 16.
+carried energy, the second forecast of `test_many_feeders.py` at negative offers stalled for four iterations in one feeder at a barrier of 1.5e-5. It was published after a diagnosis and a cold run,
+in 45 iterations instead of 16, until [the proximal floor was raised](local-decisions.md#each-change).
