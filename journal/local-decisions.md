@@ -27,7 +27,8 @@ results, one was dearer, by 7.7·10⁻⁵. The median is 24.5 iterations against
   each fall was a kink for the master. Up to three further revisions in the round also let rounding see the true costs, which is probably why results are cheaper.
 - **An equally solved incumbent.** The band's trial takes more steps than the iterate that it is compared with. Most of its apparent gains, such as 380 $/h on EPRI M1, were stale bands.
 - **Trials of the sides.** Nearly all of the loss at 19:20 was in three feeders that had confined up to 243 ports early, and whose bus voltage then moved. A feeder with
-  expensive bounds now starts again without them, once. A change in every round alternates; one comparison by cost cannot.
+  expensive bounds now starts again without them, once. A change in every round alternates; one comparison by cost cannot. A side that moves the bus voltage by over 10⁻³ pu is refused, since it
+  failed a run at the bus's limit; the table predates that rule.
 - **The lift** of loads just below a jump came at a barrier of 2·10⁻⁵, and cost three or four iterations with 600 feeders (22 and 22 against 19 and 18 without it). In the first step
   after rounding it costs none: 17, 11, 10, 20 and 14 iterations against 23, 12, 10, 21 and 19 without it. With hard limits the early lift made the fixture `load_below_its_band` take 198 iterations instead of 64, so it applies only with priced limits.
 - **Port limits.** Load ports are never eliminated, so their limits are inserted into the compiled arrays. Compiling a limit for every port that can jump was not built: it would

@@ -8,6 +8,9 @@ import pytest
 
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
+from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.solver.feeder.kernels.newton import recenter_iterate
+from tdopf.solver.feeder.local_decisions import get_network_model, settle_bands, solve_locally
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Operation
@@ -19,7 +22,7 @@ from tests.solver.test_degraded_results import set_limits
 from tests.solver.test_load_below_its_edge import CASE, FEEDER
 from tests.solver.test_load_jumps import assert_load_is_on_side, create_grid
 from tests.solver.test_replay import scale_step
-from tests.support.solving import RecordingPool
+from tests.support.solving import RecordingPool, update_conditions
 
 # As in a grid that costs 20,000 times as much as the feeder, no saving is worth a trial of other sides.
 LARGE_GRID_OPTIONS = replace(DEFAULT_OPTIONS, side_search_gain=1.0)
@@ -34,6 +37,12 @@ def test_load_is_confined_without_a_further_run(tmp_path, options):
     files = solve_grid(create_grid(tmp_path, (0.95, 1), -30), None, process_count=1, options=options)
     assert_load_is_on_side(files, is_above=False)
     assert not {"loads_confined:converged", "loads_confined:rejected", "cold:failed"} & set(list_stages(files))
+
+
+def test_trial_does_not_choose_a_side_that_needs_a_distant_bus_voltage(tmp_path):
+    """The upper side is cheaper, but needs 1.003 pu. The network's model does not show the bus's limit of 1 pu."""
+    grid = create_grid(tmp_path, (0.95, 1), -30, "New PVSystem.pv bus1=town kv=12.47 kva=30 pmpp=30")
+    assert list_stages(solve_grid(grid, None, process_count=1))[0] == "cold:converged"
 
 
 @pytest.mark.parametrize("has_emergency_limits", [False, True])
@@ -70,6 +79,24 @@ def test_decisions_keep_the_tag_and_survive_checkpoints_and_rejections(tmp_path,
         assert expected[Reply.LINEARIZED_BARRIER] == command.barrier
         port_count = expected[Reply.CONFINED_PORT_COUNT]
     assert step_decision_count
+
+
+def test_band_far_above_its_excess_settles_within_one_round(tmp_path):
+    grid = update_conditions(create_grid(tmp_path, (0.99, 0.99), 30), "f", voltage_max_pu=1.015)
+    (solver,) = (pool := RecordingPool(grid)).solvers
+    solver.begin_case(grid.feeders[0].conditions, None, EmergencyLimits(0.9, 1.1, 1.5))
+    pool.solve_grid(has_priced_limits=True)
+    subproblem = solver._load_state()
+    network, bands = get_network_model(subproblem, 1e-15), subproblem.pricing.groups["band"]
+    expected = bands.tolist()
+    assert any(expected)
+    bands *= DEFAULT_OPTIONS.largest_band_decrease**2
+    subproblem.import_iterate(subproblem.export_iterate())
+    recenter_iterate(subproblem.arrays, DEFAULT_OPTIONS.rounding_barrier)
+    solve_locally(subproblem, network)
+    assert bands.tolist() != expected
+    settle_bands(subproblem, 1e-15)
+    assert bands.tolist() == expected
 
 
 def test_added_port_limits_equal_those_of_a_compiled_network(tmp_path):

@@ -24,6 +24,9 @@ from tdopf.solver.protocol import LoadSide, Reply, Request
 
 _CONFINEMENT_PASS_LIMIT = 3  # Per round. Each confinement can move further loads onto their jumps.
 _BAND_GAIN_FRACTION = 0.02  # Of ``largest_side_cost``. For less, the band's many bounds are not worth their risk.
+_SIDE_VOLTAGE_RADIUS_PU = (
+    1e-3  # The network's model omits the limits that a larger change of the bus voltage can reach.
+)
 
 
 class SidePhase(IntEnum):
@@ -116,7 +119,7 @@ class SideSelector:
         if phase < SidePhase.SIDES_TRIED and cost > largest_cost and self._barrier <= options.side_trial_barrier:
             self._sides = self._sides._replace(phase=SidePhase.SIDES_TRIED)
             for side in (LoadSide.INNER, LoadSide.LOWER, LoadSide.UPPER):
-                self._compare_sides(LoadSides(phase=SidePhase.SIDES_TRIED), side, largest_cost)
+                self._compare_sides(LoadSides(phase=SidePhase.SIDES_TRIED), side, largest_cost, _SIDE_VOLTAGE_RADIUS_PU)
         elif phase == SidePhase.OPEN and self._subproblem.pricing.groups["band"].any():
             self._compare_band(_BAND_GAIN_FRACTION * largest_cost)
 
@@ -141,14 +144,17 @@ class SideSelector:
                 return
             self._solve_with_sides(self._sides.add_ports(rows, side), is_recentered=False)
 
-    def _compare_sides(self, sides: LoadSides, side: LoadSide, smallest_gain: float) -> None:
+    def _compare_sides(
+        self, sides: LoadSides, side: LoadSide, smallest_gain: float, radius_pu: float = math.inf
+    ) -> None:
         """Adopt ``sides``, with further ports on jumps confined to ``side``, if that saves over ``smallest_gain``."""
         best, cost = (self._sides, self._subproblem.export_state()), _measure_cost(self._subproblem, self._network)
         self._solve_with_sides(sides, is_recentered=True)
         self._confine_jump_ports(side)
         trial, trial_cost = (self._sides, self._subproblem.export_state()), self._measure_solved_cost()
+        is_near = abs(self._subproblem.scalars["voltage"] - self._network[0]) <= radius_pu
         self._restore_state(*best)
-        if not trial_cost < cost - smallest_gain:
+        if not (is_near and trial_cost < cost - smallest_gain):
             return
         # The gain may be due only to the trial's further steps.
         solve_locally(self._subproblem, self._network, is_recentered=True)
