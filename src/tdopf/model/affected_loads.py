@@ -17,27 +17,26 @@ class AffectedLoads:
 
     def __init__(self, circuit: Circuit) -> None:
         bus_index, (first, end) = circuit.nodes.bus_index, _number_subtrees(circuit)
-        self._load_count = len(circuit.loads.name)
         ports = np.concatenate([each.port[each.offset[:-1], 0] for each in (circuit.loads, circuit.ders)])
         self._order = np.argsort(first[bus_index[ports]], kind="stable")
-        self._der_mva = compute_der_sizes(circuit.ders)
         limit_buses = bus_index[circuit.voltage_limits.port[:, 0]]
         # Each limit's loads and DERs are one range of ``_order``.
         self._start, self._end = first[bus_index[ports]][self._order].searchsorted(
             np.array([first, end])[:, limit_buses]
         )
         self._share = 1 / np.sqrt(np.bincount(limit_buses)[limit_buses])
+        der_mva = np.append(np.zeros(len(circuit.loads.name)), compute_der_sizes(circuit.ders))
+        self._der_sums = np.cumulative_sum(der_mva[self._order], include_initial=True)
 
     def compute_amounts(self, load_kw: FloatArray) -> tuple[float, FloatArray]:
         """Return the MW of the whole feeder and of each limit: that of the loads, or the DERs' size if it is larger.
 
         The limits of one bus share its amount, which is their Euclidean norm.
         """
-        amounts = np.zeros((2, len(self._order)))
-        amounts[0, : self._load_count], amounts[1, self._load_count :] = abs(load_kw) / 1e3, self._der_mva
-        sums = np.cumulative_sum(amounts[:, self._order], axis=1, include_initial=True)
-        by_limit = (sums[:, self._end] - sums[:, self._start]).max(axis=0) * self._share
-        feeder_mw = max(float(sums[:, -1].max()), _SMALLEST_FEEDER_MW)
+        load_mw = np.append(abs(load_kw) / 1e3, np.zeros(len(self._order) - len(load_kw)))
+        sums = (np.cumulative_sum(load_mw.take(self._order), include_initial=True), self._der_sums)
+        by_limit = np.maximum(*(each.take(self._end) - each.take(self._start) for each in sums)) * self._share
+        feeder_mw = max(*(float(each[-1]) for each in sums), _SMALLEST_FEEDER_MW)
         return feeder_mw, np.maximum(by_limit, min(feeder_mw, _SMALLEST_LIMIT_MW))
 
 

@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 
@@ -54,14 +53,12 @@ class Elements:
 
     def list_names(self, indices: np.ndarray | list[int]) -> list[bytes]:
         prefix, rows = self.prefix.encode(), indices if self.key_index is None else self.key_index[indices]
-        keys = self.keys[rows].tolist()
         if np.ndim(rows) == 1:
             template = prefix + (b"%b" if self.keys.dtype.kind == "S" else b"%d")
-            return [template % key for key in keys]
-        ports = zip(keys, (np.asarray(rows)[:, 1] == GROUND).tolist(), strict=True)
-        return [
-            prefix + first if is_grounded else prefix + first + b"-" + second for (first, second), is_grounded in ports
-        ]
+            return [template % key for key in self.keys[rows].tolist()]
+        ends = np.transpose(rows)
+        ports = zip(self.keys[ends[0]].tolist(), self.keys[ends[1]].tolist(), ends[1].tolist(), strict=True)
+        return [prefix + first if node == GROUND else prefix + first + b"-" + second for first, second, node in ports]
 
     def get_name(self, index: int) -> str:
         return self.list_names([index])[0].decode(errors="replace")
@@ -73,22 +70,25 @@ def name_rows(keys: Mapping[ResultTable, np.ndarray]) -> dict[str, Elements]:
 
 
 class RowCollector:
-    """Joins groups of rows into the columns of ``schema``."""
+    """Joins groups of rows into the columns of ``schema``. Only ``get_columns`` formats their names."""
 
     def __init__(self, schema: Schema) -> None:
         self._schema = schema
-        self._columns: dict[str, list[Any]] = {name: [] for name in schema}
+        self._groups: list[tuple[Elements, np.ndarray, Columns]] = []
 
     def add_rows(self, elements: Elements, indices: np.ndarray, **columns: np.ndarray | str) -> None:
         """Add the entries ``indices`` of ``columns``, in which a string is the value of every row."""
-        self._columns["element"] += elements.list_names(indices)
-        for name, values in columns.items():
-            self._columns[name] += (
-                [values.encode()] * len(indices) if isinstance(values, str) else values[indices].tolist()
-            )
+        if len(indices):
+            selected = {
+                name: np.array(values.encode()).repeat(len(indices)) if isinstance(values, str) else values[indices]
+                for name, values in columns.items()
+            }
+            self._groups.append((elements, indices, selected))
 
     def get_columns(self) -> Columns:
-        return {name: np.array(values, self._schema[name]) for name, values in self._columns.items()}
+        groups = [{"element": elements.list_names(indices)} | columns for elements, indices, columns in self._groups]
+        parts = {name: [np.asarray(group[name], dtype) for group in groups] for name, dtype in self._schema.items()}
+        return {name: np.concatenate(each) if each else np.empty(0, self._schema[name]) for name, each in parts.items()}
 
 
 def _format_key(key: object) -> str:

@@ -4,6 +4,7 @@ A unique multiplier changes in proportion to the shift. Where a limit coincides 
 multipliers, which change in proportion to the shift over their slacks. See journal/limit-at-a-der-bound.md.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -35,8 +36,13 @@ def probe_multipliers(formulation: Formulation, subproblem: Subproblem) -> Multi
     return MultiplierStep(*map(np.subtract, _compute_multiplier_step(shifted, gradient), unshifted_step))
 
 
+@lru_cache(maxsize=256)
+def _draw_shifts(control_count: int) -> FloatArray:
+    return np.random.default_rng(0).uniform(*_SHIFT_RANGE, (2, control_count))
+
+
 def _tighten_bounds(controls: RecordArray) -> None:
-    shifts = np.random.default_rng(0).uniform(*_SHIFT_RANGE, (2, len(controls)))
+    shifts = _draw_shifts(len(controls))
     bound_shift = shifts[0] * controls["scale"] * (controls["lower"] < controls["upper"])
     controls["lower"] += bound_shift
     controls["upper"] -= bound_shift

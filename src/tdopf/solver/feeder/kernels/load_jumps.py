@@ -7,6 +7,7 @@ from tdopf.solver.feeder.kernels.layout import VOLTAGE, compute_dot, unpack_arra
 from tdopf.solver.feeder.kernels.loads import (
     ABOVE_VMAX,
     BELOW_VLOW,
+    BELOW_VMIN,
     CUT_OFF,
     EDGES,
     IN_BAND,
@@ -43,11 +44,14 @@ def list_ports_on_jumps(arrays: PackedArrays, candidates: IndexArray, band_dista
     inside. Return the row count.
     """
     network, problem, iterate, _, _ = unpack_arrays(arrays)
-    shapes, row_count = problem.load_shapes, 0
+    shapes, row_count, margin = problem.load_shapes, 0, _ON_EDGE_PU + _INSIDE_FRACTION * band_distance_pu
     for index in candidates:
         load, side = problem.loads[index], iterate.load_edges[PRESENT, index, SIDE]
         voltage = get_port_value(iterate.point, VOLTAGE, read_port(network.load_ports, index))
         u = np.sqrt(compute_dot(voltage, voltage)) * load.inverse_rated_voltage
+        lowest = max(get_edge(shapes, load["shape"], BELOW_VLOW), get_edge(shapes, load["shape"], BELOW_VMIN))
+        if side == IN_BAND and lowest + margin < u < get_edge(shapes, load["shape"], IN_BAND) - margin:
+            continue
         for below in range(ABOVE_VMAX):
             edge = get_edge(shapes, load["shape"], below)
             is_unreachable = edge <= (get_edge(shapes, load["shape"], BELOW_VLOW) if below else 0.0)
