@@ -2,6 +2,7 @@
 
 import itertools
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,6 +11,10 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU, ALLOWANCE_RELATIVE_MARGIN
+from tdopf.model.forecast import FeederOverrides, apply_overrides
+from tdopf.solver.feeder import standalone
+from tdopf.solver.feeder.emergency_bounds import EmergencyBounds
+from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from testbed.grids import write_grid_directory
 from tests.solver.test_excess_prices import read_rows
@@ -256,3 +261,16 @@ def test_release_check_refuses_an_emergency_excess_that_the_idle_feeder_avoids(t
     assert ("f", "emergency_limit") in {
         (each.feeder, each.limit) for each in verify_result(grid, forecast, files).violations
     }
+
+
+@pytest.mark.parametrize(("ohms", "is_exceeded"), [(3.0, False), (9.0, True)])
+def test_standalone_solve_searches_positions_only_if_the_nearest_ones_fail(tmp_path, monkeypatch, ohms, is_exceeded):
+    grid = create_grid(tmp_path, FIXED_BUS, REGULATOR, ohms=ohms)
+    (feeder,), settings = grid.feeders, grid.header.settings
+    formulation, conditions = Formulation(feeder), apply_overrides(feeder, FeederOverrides(), settings)
+    formulation.update_network(conditions)
+    monkeypatch.setattr(standalone, "round_devices", search := Mock(wraps=standalone.round_devices))
+    assert standalone.solve_power_flow(formulation, conditions, 1.0).values.voltage_min.min() < 0.9
+    bounds = EmergencyBounds(formulation, conditions, settings.emergency_limits, FIXED_BUS)
+    assert bounds.exceeded_kinds.tolist() == [is_exceeded, False, False]
+    assert search.called == is_exceeded

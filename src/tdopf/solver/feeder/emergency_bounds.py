@@ -74,10 +74,15 @@ class EmergencyBounds:
 
     @cached_property
     def _nominal_state(self) -> StandaloneState | None:
-        idle = solve_power_flow(self._formulation, self._conditions, self._voltages.nominal)
-        if idle and not idle.values.find_exceeded_kinds(self._stated, _TOLERANCE).any():
+        """A power flow that meets the emergency limits, or else the one with the smallest excesses."""
+        inputs, voltage = (self._formulation, self._conditions), self._voltages.nominal
+        if (idle := solve_power_flow(*inputs, voltage)) and self._meets_limits(idle):
             return idle
-        return self._solve_standalone(self._voltages.nominal) or idle
+        self._states[voltage] = minimize_excesses(*inputs, self._limits, voltage, idle, self._meets_limits)
+        return self._states[voltage] or idle
+
+    def _meets_limits(self, state: StandaloneState) -> bool:
+        return not state.values.find_exceeded_kinds(self._stated, _TOLERANCE).any()
 
     @cached_property
     def exceeded_kinds(self) -> BoolArray:
@@ -91,21 +96,21 @@ class EmergencyBounds:
         if not (nominal := self._nominal_state):
             return None
         lowest, highest = (
-            solve_power_flow(self._formulation, self._conditions, voltage, nominal.control)
+            solve_power_flow(self._formulation, self._conditions, voltage, nominal)
             for voltage in (self._voltages.lowest, self._voltages.highest)
         )
         return [lowest.values, nominal.values, highest.values] if lowest and highest else None
 
     def _solve_standalone(self, voltage: float) -> StandaloneState | None:
+        start = self._nominal_state
         if voltage not in self._states:
-            self._states[voltage] = minimize_excesses(self._formulation, self._conditions, self._limits, voltage)
+            self._states[voltage] = minimize_excesses(self._formulation, self._conditions, self._limits, voltage, start)
         return self._states[voltage]
 
     def _find_reference_state(self, voltage: float) -> StandaloneState | None:
         """If the standalone solve fails, the controls are those of the nominal voltage."""
-        control = self._nominal_state.control if self._nominal_state else None
         return self._solve_standalone(voltage) or solve_power_flow(
-            self._formulation, self._conditions, voltage, control
+            self._formulation, self._conditions, voltage, self._nominal_state
         )
 
     def _admit_values(self, *values: LimitValues) -> LimitValues:

@@ -1,5 +1,6 @@
 """A feeder by itself: at a given bus voltage, with no price on its draw, and with controls that cost nothing."""
 
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.devices import hold_devices, list_device_ranges
 from tdopf.solver.feeder.excess_pricing import build_standalone_pricing
 from tdopf.solver.feeder.kernels.excesses import Revision
+from tdopf.solver.feeder.kernels.layout import CURRENT
 from tdopf.solver.feeder.kernels.linearization import linearize_iterate
 from tdopf.solver.feeder.kernels.newton import recenter_iterate
 from tdopf.solver.feeder.kernels.selection import revise_pricing
@@ -23,37 +25,53 @@ from tdopf.solver.protocol import Action, AdvanceParameters, DevicePolicy, Reque
 
 _PRICE_SCALE = 0.01
 _TOLERANCE_PU = 1e-4  # Of the residuals and the bus voltage; far within the margins of emergency_bounds.py.
-_POWER_FLOW_STEP_LIMIT, _ROUND_LIMIT = 20, 40
+_POWER_FLOW_STEP_LIMIT, _ROUND_LIMIT = 28, 40
 _FIXED_VOLTAGE_COMPLIANCE = 1e-15
 
 
 class StandaloneState(NamedTuple):
     control: FloatArray
+    currents: FloatArray  # ``Iterate.point[CURRENT]``, from which another solve can start.
     values: LimitValues
 
 
 def solve_power_flow(
-    formulation: Formulation, conditions: FeederConditions, voltage: float, control: FloatArray | None = None
+    formulation: Formulation, conditions: FeederConditions, voltage: float, start: StandaloneState | None = None
 ) -> StandaloneState | None:
-    """Return the power flow at ``control``, or with idle DERs and the present device settings; None if it diverges."""
+    """Return the power flow at the controls of ``start``, or with idle DERs and held devices; None if it diverges."""
     problem = formulation.build_problem(conditions, 0.0)
     subproblem, controls = Subproblem(formulation, problem, 0.0, is_standalone=True), problem.controls
-    if control is None:
+    if start:
+        control = start.control
+    else:
         hold_devices(subproblem, list_device_ranges(formulation, conditions))
         control = np.clip(0.0, controls["lower"], controls["upper"])
     controls["lower"] = controls["upper"] = control
-    subproblem.start_cold(voltage, 0j, formulation.options.cold_barrier)
+    subproblem.reset_iterate(voltage, 0j, start.currents if start else 0.0)
     for _ in range(_POWER_FLOW_STEP_LIMIT):
-        if subproblem.scalars["primal_residual"] < _TOLERANCE_PU:
-            return StandaloneState(control, measure_limit_values(formulation, subproblem))
         subproblem.step_power_flow(voltage)
+        if subproblem.scalars["primal_residual"] < _TOLERANCE_PU:
+            return _measure_state(formulation, subproblem)
     return None
 
 
+def _measure_state(formulation: Formulation, subproblem: Subproblem) -> StandaloneState:
+    currents = subproblem.iterate.point[CURRENT].copy()
+    return StandaloneState(subproblem.control.copy(), currents, measure_limit_values(formulation, subproblem))
+
+
 def minimize_excesses(
-    formulation: Formulation, conditions: FeederConditions, limits: EmergencyLimits, voltage: float
+    formulation: Formulation,
+    conditions: FeederConditions,
+    limits: EmergencyLimits,
+    voltage: float,
+    start: StandaloneState | None,
+    is_sufficient: Callable[[StandaloneState], bool] | None = None,
 ) -> StandaloneState | None:
-    """Return the minimum of the cost of the excesses alone, with whole device positions; None if it is not found."""
+    """Return the minimum of the cost of the excesses alone, with whole device positions; None if it is not found.
+
+    The search starts at the currents of ``start``. It ends early with any such power flow that ``is_sufficient``.
+    """
     no_cost, options = np.zeros_like(conditions.der_cost_per_mwh), formulation.options
     conditions = replace(
         conditions,
@@ -66,23 +84,31 @@ def minimize_excesses(
     # The duals are per MVA, and the damping limits how fast they can grow.
     pricing = build_standalone_pricing(formulation, problem, limits, _PRICE_SCALE * min(formulation.size_mva, 1.0))
     subproblem = Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
-    subproblem.start_cold(voltage, 0j, options.standalone_barrier)
+    subproblem.start_cold(voltage, 0j, options.standalone_barrier, start.currents if start else 0.0)
     revise_pricing(subproblem.arrays, Revision.START.value)
     linearize_iterate(subproblem.arrays)
-    if not _follow_central_path(subproblem, voltage):
-        return None
-    if ranges := list_device_ranges(formulation, conditions):
+    ranges, is_solved = list_device_ranges(formulation, conditions), False
+    for round_index, is_solved in enumerate(_follow_central_path(subproblem, voltage)):
+        if is_sufficient and (is_solved or not round_index):
+            iterate = _measure_state(formulation, subproblem)
+            if not is_sufficient(iterate):
+                continue
+            state, ratios = subproblem.export_state(), iterate.control[subproblem.first_ratio :]
+            ratios[:] = [each.values[each.find_nearest_position(x)] for each, x in zip(ranges, ratios, strict=True)]
+            if (flow := solve_power_flow(formulation, conditions, voltage, iterate)) and is_sufficient(flow):
+                return flow
+            subproblem.import_state(state)  # The power flow has used the same scratch memory.
+    if is_solved and ranges:
         round_devices(subproblem, ranges, 0.0, DevicePolicy.OPTIMIZE, None)
         recenter_iterate(subproblem.arrays, options.rounding_barrier)
         revise_pricing(subproblem.arrays, Revision.RAISE.value)
         linearize_iterate(subproblem.arrays)
-        if not _follow_central_path(subproblem, voltage):
-            return None
-    return StandaloneState(subproblem.control.copy(), measure_limit_values(formulation, subproblem))
+        is_solved = any(_follow_central_path(subproblem, voltage))
+    return _measure_state(formulation, subproblem) if is_solved else None
 
 
-def _follow_central_path(subproblem: Subproblem, voltage: float) -> bool:
-    """Lower the barrier to ``rounding_barrier``, and return whether that level has been solved."""
+def _follow_central_path(subproblem: Subproblem, voltage: float) -> Iterator[bool]:
+    """Lower the barrier to ``rounding_barrier``. After each round, yield whether that level has been solved."""
     options, scalars, request = subproblem.options, subproblem.scalars, np.zeros(len(Request))
     request[[Request.STEP_V, Request.BOUNDARY_V]] = voltage
     request[Request.NETWORK_COMPLIANCE] = _FIXED_VOLTAGE_COMPLIANCE
@@ -92,9 +118,10 @@ def _follow_central_path(subproblem: Subproblem, voltage: float) -> bool:
         follow_master(subproblem.arrays, barrier, parameters, request)
         error = max(scalars["primal_residual"], scalars["violation"], abs(scalars["voltage"] - voltage))
         if not np.isfinite(error):
-            return False
-        if barrier <= options.rounding_barrier and error < _TOLERANCE_PU and scalars["dual_residual"] < 1e-2:
-            return True
+            return
+        is_solved = barrier <= options.rounding_barrier and error < _TOLERANCE_PU and scalars["dual_residual"] < 1e-2
         if max(error, scalars["dual_residual"]) < options.level_tolerance * barrier:
             barrier = max(options.barrier_ratio * barrier, options.rounding_barrier)
-    return False
+        yield is_solved
+        if is_solved:
+            return
