@@ -87,8 +87,10 @@ class RowCollector:
 
     def get_columns(self) -> Columns:
         groups = [{"element": elements.list_names(indices)} | columns for elements, indices, columns in self._groups]
-        parts = {name: [np.asarray(group[name], dtype) for group in groups] for name, dtype in self._schema.items()}
-        return {name: np.concatenate(each) if each else np.empty(0, self._schema[name]) for name, each in parts.items()}
+        return {
+            name: np.concatenate([np.asarray(group[name], dtype) for group in groups] or [np.empty(0, dtype)])
+            for name, dtype in self._schema.items()
+        }
 
 
 def _format_key(key: object) -> str:
