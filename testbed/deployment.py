@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.provisioning import initialize_deployment
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.config.sites import assign_sites
 from tdopf.cluster.supervisor.daemon import spawn_supervisor
 from tdopf.cluster.supervisor.messages import GET_PROCESSES
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
@@ -74,13 +75,23 @@ def create_loopback_host(name):
 
 @contextmanager
 def start_deployment(
-    parent_directory, host_names="abc", workers_per_host=1, roles=tuple(Role), settings=None, network=None, **options
+    parent_directory,
+    host_names="abc",
+    workers_per_host=1,
+    roles=tuple(Role),
+    settings=None,
+    network=None,
+    sites=None,
+    witness_name=None,
+    **options,
 ):
     hosts = [
         layout.parse_host(f"{name}={network.addresses[name]}") if network else create_loopback_host(name)
         for name in host_names
     ]
-    config = layout.plan_deployment(hosts, workers_per_host, gateway_port=7380, **options)
+    config = layout.plan_deployment(
+        assign_sites(hosts, sites or {}, witness_name), workers_per_host, gateway_port=7380, **options
+    )
     config = layout.remove_nodes(config, {node.name for node in config.nodes if node.role not in roles})
     config = layout.merge_settings(config, settings or {})
     deployment = RunningDeployment(parent_directory / "deployment", network)

@@ -92,7 +92,9 @@ def stop_cluster(data_directory: Path, as_json: bool) -> None:
 @click.option(
     "--workers", "worker_count", type=click.IntRange(0, MAX_WORKER_COUNT), required=True, help="Workers per host."
 )
-@click.option("--host", "host_names", multiple=True, help="Host to scale; may be repeated.  [default: every host]")
+@click.option(
+    "--host", "host_names", multiple=True, help="Host to scale; may be repeated.  [default: all but a witness]"
+)
 @json_option
 def scale_cluster(data_directory: Path, worker_count: int, host_names: tuple[str, ...], as_json: bool) -> None:
     """Add workers, or drain and remove them, while serving."""
@@ -263,12 +265,17 @@ def _print_status(status: "ClusterStatus", as_json: bool) -> None:
         return
     ready_workers = [node.name for node in status.nodes if (node.role, node.state) == ("worker", "ready")]
     omitted = set(ready_workers[_MAX_LISTED_WORKERS:])
+    nodes = [node for node in status.nodes if node.name not in omitted]
+    titles = ["Node", "State", "Failure domain", "Address", "PID", "Restarts"]
     rows = [
-        (node.name, node.state, node.failure_domain, node.address, str(node.pid or ""), str(node.restart_count))
-        for node in status.nodes
-        if node.name not in omitted
+        [node.name, node.state, node.failure_domain, node.address, str(node.pid or ""), str(node.restart_count)]
+        for node in nodes
     ]
-    print_table(["Node", "State", "Failure domain", "Address", "PID", "Restarts"], rows)
+    if len({node.site for node in status.nodes}) > 1:
+        titles.append("Site")
+        for row, node in zip(rows, nodes, strict=True):
+            row.append(f"{node.site} (witness)" if node.is_on_witness else node.site)
+    print_table(titles, rows)
     if omitted:
         click.echo(f"{len(omitted)} more workers are ready.")
     for problem in dict.fromkeys(node.problem for node in status.nodes if node.problem):

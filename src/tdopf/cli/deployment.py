@@ -25,8 +25,8 @@ T = TypeVar("T")
 
 _HOST_SYNTAX = "[NAME=]ADDRESS[:PORT]"
 
-_workers_option = click.option(
-    "--workers", "worker_count", type=click.IntRange(0, MAX_WORKER_COUNT), required=True, help="Workers per host."
+_workers_option = partial(
+    click.option, "--workers", "worker_count", type=click.IntRange(0, MAX_WORKER_COUNT), help="Workers per host."
 )
 _listen_option = click.option(
     "--listen", "listen_host", metavar="IP", help="Interface to bind, such as 0.0.0.0.  [default: the host's address]"
@@ -39,11 +39,30 @@ _data_loss_option = click.option(
 )
 
 
+def _parse_sites(_context: click.Context, _parameter: click.Parameter, values: tuple[str, ...]) -> dict[str, list[str]]:
+    sites: dict[str, list[str]] = {}
+    for value in values:
+        site, _, names = value.partition("=")
+        if not names:
+            raise click.BadParameter(f"{value!r} is not of the form SITE=HOST,HOST")
+        sites.setdefault(site.strip(), []).extend(map(str.strip, names.split(",")))
+    return sites
+
+
 @click.command("init")
 @click.argument("hosts", nargs=-1, required=True, metavar=f"{_HOST_SYNTAX}...")
 @data_directory_option
-@_workers_option
+@_workers_option(required=True)
 @_listen_option
+@click.option(
+    "--site",
+    "sites",
+    multiple=True,
+    callback=_parse_sites,
+    metavar="SITE=HOST,...",
+    help="Hosts that can be lost together; may be repeated.",
+)
+@click.option("--witness", "witness_name", metavar="HOST", help="A host in a third site that only votes.")
 @click.option("--port", "gateway_port", type=click.IntRange(1, 65535), default=7380, help="Port of the gateways.")
 @replicas_option
 @relays_option
@@ -54,6 +73,8 @@ def initialize_cluster(
     data_directory: Path,
     worker_count: int,
     listen_host: str | None,
+    sites: dict[str, list[str]],
+    witness_name: str | None,
     settings: Settings,
     as_json: bool,
     **options: Any,
@@ -65,9 +86,11 @@ def initialize_cluster(
     from tdopf.cluster.config import layout
     from tdopf.cluster.config.directory import ClusterDirectory
     from tdopf.cluster.config.provisioning import initialize_deployment
+    from tdopf.cluster.config.sites import assign_sites
     from tdopf.cluster.runtime.settings import validate_settings
 
-    config = layout.plan_deployment([layout.parse_host(host, listen_host) for host in hosts], worker_count, **options)
+    host_configs = assign_sites([layout.parse_host(host, listen_host) for host in hosts], sites, witness_name)
+    config = layout.plan_deployment(host_configs, worker_count, **options)
     config = layout.merge_settings(config, settings)
     validate_settings(config)
     paths = initialize_deployment(ClusterDirectory(data_directory), config)
@@ -77,18 +100,50 @@ def initialize_cluster(
 @click.command("add-host")
 @click.argument("host", metavar=_HOST_SYNTAX)
 @data_directory_option
-@_workers_option
+@_workers_option()
 @_listen_option
+@click.option("--site", metavar="SITE", help="Required if the other hosts have sites.")
+@click.option(
+    "--witness", "is_witness", is_flag=True, help="The host only votes, once replicas are moved or added to it."
+)
 @_data_loss_option
 @json_option
-def add_host(host: str, data_directory: Path, listen_host: str | None, as_json: bool, **options: Any) -> None:
+def add_host(
+    host: str,
+    data_directory: Path,
+    listen_host: str | None,
+    site: str | None,
+    is_witness: bool,
+    as_json: bool,
+    **options: Any,
+) -> None:
     """Add a host to a running cluster, and write its directory."""
     from tdopf.cluster.config.layout import parse_host
+    from tdopf.cluster.config.sites import assign_sites
     from tdopf.cluster.supervisor import operations
 
-    host_config = parse_host(host, listen_host)
+    if options["worker_count"] is None and not is_witness:
+        raise click.UsageError("Missing option '--workers'.")
+    options["worker_count"] = options["worker_count"] or 0
+    name = (host_config := parse_host(host, listen_host)).name
+    (host_config,) = assign_sites([host_config], {} if site is None else {site: [name]}, name if is_witness else None)
     path = _run_change(data_directory, lambda context: operations.add_host(context, host_config, **options))
     _print_host_directories([path], as_json)
+
+
+@click.command("set-site")
+@click.argument("site")
+@click.argument("host_names", nargs=-1, required=True, metavar="HOST...")
+@data_directory_option
+@json_option
+def set_site(data_directory: Path, as_json: bool, **options: Any) -> None:
+    """Put hosts in a site, while serving.
+
+    Standbys then move to another site than their primaries. `tdopf health` names the other nodes to move.
+    """
+    from tdopf.cluster.supervisor import operations
+
+    _print_distribution(_run_change(data_directory, partial(operations.set_site, **options)), as_json)
 
 
 @click.command("remove-host")
@@ -176,4 +231,4 @@ def _print_distribution(unreached_hosts: list[str], as_json: bool) -> None:
         click.echo("Every host has the new configuration.")
 
 
-DEPLOYMENT_COMMANDS = [initialize_cluster, add_host, remove_host, move_node, apply_config, renew_certificates]
+DEPLOYMENT_COMMANDS = [initialize_cluster, add_host, set_site, remove_host, move_node, apply_config, renew_certificates]

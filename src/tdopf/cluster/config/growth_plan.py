@@ -52,7 +52,7 @@ def _add_services(config: ClusterConfig, replica_count: int) -> ClusterConfig:
     gateways = config.get_nodes(Role.GATEWAY)
     port = next((node.port for node in gateways if not is_loopback(node.hostname)), layout.DEFAULT_GATEWAY_PORT)
     for member in config.get_nodes(Role.ETCD) if gateways else ():
-        if all(gateway.host != member.host for gateway in gateways):
+        if member.host not in (config.witness_name, *(gateway.host for gateway in gateways)):
             config = _add_node(config, Role.GATEWAY, member.host)
             config = layout.replace_nodes(config, [replace(config.nodes[-1], port=port)])
     return config
@@ -63,7 +63,17 @@ def _add_node(config: ClusterConfig, role: Role, host_name: str) -> ClusterConfi
 
 
 def _choose_host(config: ClusterConfig, nodes: list[NodeConfig]) -> str:
-    """Return a host without one of ``nodes``. It has the fewest of their role and, if possible, an etcd member."""
-    names = [host.name for host in config.hosts if all(node.host != host.name for node in nodes)]
+    """Return a host without one of ``nodes``, in the site with the fewest of them.
+
+    It has the fewest nodes of their role and, if possible, an etcd member.
+    """
+    excluded = {node.host for node in nodes}
+    if nodes[0].role is Role.COORDINATOR or len(nodes) < 2:  # Two storage nodes need both to hold every blob.
+        excluded |= {host.name for host in config.hosts if host.witness}
+    names = [host.name for host in config.hosts if host.name not in excluded]
+    sites = list(map(config.get_site, nodes))
     role_hosts, member_hosts = ([node.host for node in config.get_nodes(role)] for role in (nodes[0].role, Role.ETCD))
-    return min(names, key=lambda name: (role_hosts.count(name), name not in member_hosts))
+    return min(
+        names,
+        key=lambda name: (sites.count(config.get_host_site(name)), role_hosts.count(name), name not in member_hosts),
+    )

@@ -19,6 +19,7 @@ from tdopf.cluster.config.schema import (
     Role,
     compute_majority,
 )
+from tdopf.cluster.config.sites import find_essential_site, interleave_sites, require_sites
 from tdopf.model.errors import InputError
 
 DEFAULT_SUPERVISOR_PORT = 7400
@@ -80,13 +81,18 @@ def add_service_nodes(
 ) -> ClusterConfig:
     """Add the replicas to the first failure domains, and the coordinators and gateways to the last ones.
 
-    Every role survives the loss of as many domains as the replicas do. ``domain_hosts`` maps each failure domain to the
-    name of its host.
+    Every role survives the loss of as many domains as the replicas do, and is spread over the sites. ``domain_hosts``
+    maps each failure domain to the name of its host.
     """
     majority = compute_majority(replica_count)
     counts = {Role.ETCD: replica_count, Role.STORAGE: replica_count, Role.COORDINATOR: majority, Role.GATEWAY: majority}
     for role, count in counts.items():
-        for domain in itertools.islice(_cycle_domains(role, list(domain_hosts)), count):
+        is_replica = role in (Role.ETCD, Role.STORAGE)
+        hosts = config.hosts if is_replica else [host for host in reversed(config.hosts) if not host.witness]
+        names = [host.name for host in interleave_sites(hosts)]
+        domains = list(domain_hosts if is_replica else reversed(domain_hosts))
+        domains = [domain for name in names for domain in domains if domain_hosts[domain] == name]
+        for domain in itertools.islice(itertools.cycle(domains), count):
             config = add_nodes(config, role, domain_hosts[domain], [domain], is_port_free)
     return config
 
@@ -140,23 +146,31 @@ def plan_deployment(
     gateway_port: int,
     use_relays: bool | None = None,
 ) -> ClusterConfig:
-    """Return a new cluster in which each host is a failure domain, by default with as many replicas as fit."""
-    replica_count = replica_count or max((count for count in REPLICA_COUNTS if count <= len(hosts)), default=3)
+    """Return a new cluster in which each host is a failure domain, by default with as many replicas as fit.
+
+    A count that survives the loss of any site is preferred to a higher one that does not.
+    """
+    require_sites((), hosts)
+    replica_hosts = interleave_sites(hosts)
+    counts = [count for count in REPLICA_COUNTS if count <= len(hosts)]
+    safe_counts = [count for count in counts if not find_essential_site([host.site for host in replica_hosts[:count]])]
+    replica_count = replica_count or max(safe_counts or counts, default=3)
     if len(hosts) < replica_count:
         raise InputError(f"{replica_count} replicas require at least {replica_count} hosts, got {len(hosts)}")
     config = add_service_nodes(create_config(hosts), {host.name: host.name for host in hosts}, replica_count)
     # With a gateway of its own, any single replica can serve the saved results.
     gateway_hosts = {gateway.host for gateway in config.get_nodes(Role.GATEWAY)}
-    for host in reversed(hosts[:replica_count]):
-        if host.name not in gateway_hosts:
+    for host in reversed(replica_hosts[:replica_count]):
+        if host.name not in gateway_hosts and not host.witness:
             config = add_nodes(config, Role.GATEWAY, host.name, [host.name])
     config = replace_nodes(config, [replace(node, port=gateway_port) for node in config.get_nodes(Role.GATEWAY)])
     for host in hosts:
-        config = scale_workers(config, host.name, workers_per_host)
+        config = scale_workers(config, host.name, 0 if host.witness else workers_per_host)
     return assign_relays(config, use_relays)
 
 
 def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> ClusterConfig:
+    require_sites(config.hosts, [host])
     if len(config.hosts) == 1:  # Its simulated failure domains would keep a feeder's standby on the same machine.
         nodes = [node for node in config.nodes if node.role is not Role.RELAY]
         config = replace_nodes(config, [replace(node, failure_domain=node.host) for node in nodes])
@@ -166,7 +180,10 @@ def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> Clus
 def add_storage_group(
     config: ClusterConfig, host_names: Sequence[str] = (), is_port_free: PortFilter = accept_any_port
 ) -> ClusterConfig:
-    """Add a group of the first one's size on ``host_names``, by default in the domains with the fewest replicas."""
+    """Add a group of the first one's size on ``host_names``, by default in the domains with the fewest replicas.
+
+    Those are spread over the sites.
+    """
     replica_count, group = len(config.storage_groups[FIRST_GROUP]), max(config.storage_groups) + 1
     if host_names and not len(host_names) == len(set(host_names)) == replica_count:
         raise InputError(f"a storage group requires {replica_count} different hosts, got {', '.join(host_names)}")
@@ -177,8 +194,15 @@ def add_storage_group(
     if len(domain_hosts) < replica_count:
         raise InputError(f"a storage group requires {replica_count} failure domains, got {', '.join(domain_hosts)}")
     replica_counts = Counter(node.failure_domain for node in config.get_nodes(Role.STORAGE))
-    for domain in sorted(domain_hosts, key=replica_counts.__getitem__)[:replica_count]:
-        config = add_nodes(config, Role.STORAGE, domain_hosts[domain], [domain], is_port_free)
+    sites: list[str] = []
+    for _ in range(replica_count):
+        ranks = {
+            domain: (sites.count(config.get_host_site(name)), replica_counts[domain])
+            for domain, name in domain_hosts.items()
+        }
+        domain = min(ranks, key=ranks.__getitem__)
+        sites.append(config.get_host_site(domain_hosts[domain]))
+        config = add_nodes(config, Role.STORAGE, domain_hosts.pop(domain), [domain], is_port_free)
     return replace_nodes(config, [replace(node, storage_group=group) for node in config.nodes[-replica_count:]])
 
 
@@ -193,7 +217,7 @@ def remove_host(config: ClusterConfig, host_name: str) -> ClusterConfig:
 def set_hostname(config: ClusterConfig, host_name: str, hostname: str) -> ClusterConfig:
     """Move the host and all of its nodes to ``hostname``, with the same ports."""
     host = config.get_host(host_name)
-    moved = parse_host(f"{host_name}={Address(hostname, host.port)}", host.listen_host)
+    moved = replace(host, hostname=parse_host(f"{host_name}={Address(hostname, host.port)}").hostname)
     config = replace(config, hosts=tuple(moved if each == host else each for each in config.hosts))
     return replace_nodes(config, [replace(node, hostname=moved.hostname) for node in config.get_host_nodes(host_name)])
 

@@ -19,6 +19,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 # The storage group that every cluster has. It has the same role as any other.
 FIRST_GROUP = 0
+DEFAULT_SITE = "default"
 
 
 class Role(StrEnum):
@@ -45,6 +46,8 @@ class HostConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     hostname: Hostname
     port: Port
     listen_host: Hostname | None = None  # The interface to bind; by default, each node's own hostname.
+    site: Name = DEFAULT_SITE  # Hosts that can be lost together, such as those of one control centre.
+    witness: bool = False  # It only votes, and holds a blob only while the other replicas cannot.
 
     @property
     def address(self) -> Address:
@@ -86,6 +89,35 @@ class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, 
         for node in self.get_nodes(Role.STORAGE):
             groups.setdefault(node.storage_group, []).append(node)
         return groups
+
+    @cached_property
+    def _host_sites(self) -> dict[str, str]:
+        return {host.name: host.site for host in self.hosts}
+
+    @cached_property
+    def has_several_sites(self) -> bool:
+        return len(set(self._host_sites.values())) > 1
+
+    @cached_property
+    def witness_name(self) -> str | None:
+        return next((host.name for host in self.hosts if host.witness), None)
+
+    def get_host_site(self, host_name: str) -> str:
+        return self._host_sites.get(host_name, DEFAULT_SITE)
+
+    def get_site(self, node: NodeConfig) -> str:
+        return self.get_host_site(node.host)
+
+    def rank_storage_address(self, address: Address, host_name: str | None) -> int:
+        """Return the order in which ``host_name`` reads: 0 for its own site, 1 for another and 2 for the witness."""
+        node = self._storage_nodes.get(address)
+        if node and node.host == self.witness_name:
+            return 2
+        return int(not (node and host_name and self.get_site(node) == self.get_host_site(host_name)))
+
+    @cached_property
+    def _storage_nodes(self) -> dict[Address, NodeConfig]:
+        return {node.address: node for node in self.get_nodes(Role.STORAGE)}
 
     def get_storage_addresses(self, group: int) -> list[Address]:
         return [node.address for node in self.storage_groups.get(group, ())]
@@ -158,6 +190,18 @@ class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, 
         for group, nodes in self.storage_groups.items():
             if group != FIRST_GROUP and len(nodes) != (expected_count := len(self.storage_groups[FIRST_GROUP])):
                 problems.append(f"storage group {group} has {len(nodes)} nodes; expected {expected_count}")
+        return problems + self._find_witness_problems()
+
+    def _find_witness_problems(self) -> list[str]:
+        if len(names := [host.name for host in self.hosts if host.witness]) > 1:
+            return [f"only one host may be a witness, not {', '.join(names)}"]
+        nodes = [node for node in self.nodes if node.host == self.witness_name]
+        problems = []
+        if others := [node.name for node in nodes if node.role not in (Role.ETCD, Role.STORAGE)]:
+            problems.append(f"witness {names[0]} may run only etcd and storage nodes, not {', '.join(others)}")
+        for group, replicas in self.storage_groups.items() if nodes else ():
+            if 0 < len(replicas) < compute_majority(len(replicas)) + sum(node in nodes for node in replicas):
+                problems.append(f"storage group {group} has no majority without witness {names[0]}")
         return problems
 
 

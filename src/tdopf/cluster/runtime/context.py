@@ -56,7 +56,8 @@ class ClusterContext:
 
     @cached_property
     def blobs(self) -> BlobClient:
-        return BlobClient(self.directory.get_config, self.rpc)
+        host_name = self.directory.read_host_name() if self.directory.host_name_path.exists() else None
+        return BlobClient(self.directory.get_config, self.rpc, host_name)
 
     async def get_node_statuses(
         self, nodes: Iterable[NodeConfig] | None = None, *, timeout: float = 2.0

@@ -29,14 +29,19 @@ async def gather_unretired_replies(
 
 
 class GroupCall(Generic[Reply]):
-    """``queries`` has each replica's own view of the group, requested no earlier than its entry of ``calls``."""
+    """``queries`` has each replica's own view of the group, requested no earlier than its entry of ``calls``.
+
+    ``omitted_count`` replicas were not called, and only count towards the size of a majority.
+    """
 
     def __init__(
         self,
         config_revision: int,
         calls: Mapping[Address, asyncio.Future[Reply]],
         queries: Mapping[Address, asyncio.Future[LocateReply]],
+        omitted_count: int = 0,
     ) -> None:
+        self._omitted_count = omitted_count
         self._config_revision = config_revision
         self.calls = calls
         self._queries = queries
@@ -67,7 +72,7 @@ class GroupCall(Generic[Reply]):
         return replies
 
     def _compute_majority(self) -> int:
-        return compute_majority(max(len(self.calls), len(self._list_current_replicas())))
+        return compute_majority(max(len(self.calls) + self._omitted_count, len(self._list_current_replicas())))
 
     def _get_views(self) -> dict[Address, LocateReply]:
         return {each: query.result() for each, query in self._queries.items() if query.done() and not query.exception()}

@@ -18,8 +18,10 @@ from tdopf.cluster.storage.compaction import run_compaction
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
+from tdopf.cluster.storage.handoff import run_handoff
 from tdopf.cluster.storage.marks import MarkExchange, MarkStore
 from tdopf.cluster.storage.repair import Repairer
+from tdopf.cluster.storage.replica_group import ReplicaGroup
 from tdopf.cluster.storage.settings import StorageSettings
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from tdopf.cluster.transport.method import RefusedError
@@ -156,12 +158,21 @@ async def run_storage(context: NodeContext) -> None:
         nodes = context.config.storage_groups[context.node.storage_group]
         return [node.address for node in nodes if node.name != context.node.name]
 
+    def is_witness() -> bool:
+        return context.config.witness_name == context.node.host
+
+    def rank_address(address: Address) -> int:
+        return context.config.rank_storage_address(address, context.node.host)
+
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
     store = BlobStore(context.data_directory, settings.min_free_bytes)
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
-    repairer = Repairer(store, committer, marks, context.rpc, get_peers, context.data_directory)
+    repairer = Repairer(
+        store, committer, marks, context.rpc, get_peers, context.data_directory, is_witness, rank_address
+    )
+    group = ReplicaGroup(context.directory.get_config, context.node.storage_group, context.rpc)
     has_etcd_quorum = partial(is_etcd_authoritative, context)
     mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config, has_etcd_quorum)
     node = StorageNode(store, committer, mark_exchange, repairer)
@@ -174,4 +185,5 @@ async def run_storage(context: NodeContext) -> None:
         )
         tasks.create_task(mark_exchange.exchange_forever(settings.repair_interval_seconds))
         tasks.create_task(repairer.run_anti_entropy(settings.repair_interval_seconds, context.node.address))
+        tasks.create_task(run_handoff(store, group, repairer.gate, is_witness, settings.repair_interval_seconds))
         tasks.create_task(repairer.run_scrub(settings.scrub_interval_seconds, settings.scrub_bytes_per_second))

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from functools import partial
 
 from tdopf.cluster.config.schema import Address
@@ -30,8 +31,9 @@ _DEMOTION_SECONDS = 5.0
 
 
 class BlobReader:
-    def __init__(self, rpc: RpcClient) -> None:
+    def __init__(self, rpc: RpcClient, rank_address: Callable[[Address], int] = lambda _: 0) -> None:
         self._rpc = rpc
+        self._rank_address = rank_address
         self._demoted_until: dict[Address, float] = {}
         self._pending_bytes = 0
 
@@ -78,9 +80,10 @@ class BlobReader:
             self._rpc.call(address, REPAIR_BLOB, request.ref, timeout=REQUEST_TIMEOUT_SECONDS)
         return chunks
 
-    def _rank_replica(self, request: ReadRequest, address: Address) -> tuple[bool, int]:
-        """Spread ranges evenly over the replicas, with recently slow replicas last."""
-        return self._demoted_until.get(address, 0.0) > time.monotonic(), hash(f"{address}{request}")
+    def _rank_replica(self, request: ReadRequest, address: Address) -> tuple[bool, int, int]:
+        """Spread ranges evenly over the nearest replicas, with recently slow replicas last."""
+        is_demoted = self._demoted_until.get(address, 0.0) > time.monotonic()
+        return is_demoted, self._rank_address(address), hash(f"{address}{request}")
 
     async def _read_replica(
         self, address: Address, request: ReadRequest, channel: str, damaged: list[Address]

@@ -1,4 +1,7 @@
-"""Anti-entropy and scrubbing: a replica copies from its peers whatever it lacks or holds corrupted."""
+"""Anti-entropy and scrubbing: a replica copies from its peers whatever it lacks or holds corrupted.
+
+A witness copies nothing that it lacks.
+"""
 
 import asyncio
 import logging
@@ -58,12 +61,16 @@ class Repairer:
         rpc: RpcClient,
         get_peers: Callable[[], list[Address]],
         directory: Path,
+        is_witness: Callable[[], bool] = lambda: False,
+        rank_address: Callable[[Address], int] = lambda _: 0,
     ) -> None:
         self._store = store
         self._committer = committer
         self._rpc = rpc
         self._get_peers = get_peers
-        self._reader = BlobReader(rpc)
+        self._is_witness = is_witness
+        self._was_witness = False
+        self._reader = BlobReader(rpc, rank_address)
         self._directory = directory
         # Whether it has every blob that it acknowledged. After an empty start, a restart must not make that true.
         self._has_own_blobs = marks.is_persisted and not is_copied_directory(directory)
@@ -81,7 +88,7 @@ class Repairer:
         self.growth = GrowthEstimator()
 
     def request_repair(self, ref: BlobRef) -> None:
-        if ref not in self.suspect_blobs:
+        if ref not in self.suspect_blobs and (self._store.has_blob(ref) or not self._is_witness()):
             self.suspect_blobs.add(ref)
             self._is_requested.set()
 
@@ -157,6 +164,11 @@ class Repairer:
         """
         majority, is_conclusive = compute_majority(len(peers) + 1), True
         checksums = await self._rpc.gather_replies(peers, GET_BUCKET_CHECKSUMS, None, REQUEST_TIMEOUT_SECONDS)
+        was_witness, self._was_witness = self._was_witness, self._is_witness()
+        if self._was_witness:
+            self.suspect_blobs = set(filter(self._store.has_blob, self.suspect_blobs))
+            return set(checksums), True
+        self.has_copied_blobs &= not was_witness
         for bucket, summary in enumerate(self._store.log.index.get_summaries()):
             differing = {
                 peer: values[bucket]

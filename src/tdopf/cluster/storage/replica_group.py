@@ -4,6 +4,7 @@ import asyncio
 import uuid
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from typing import Any
 
 from tdopf.cluster.config.schema import Address, ClusterConfig, compute_majority
 from tdopf.cluster.storage import messages
@@ -13,6 +14,7 @@ from tdopf.cluster.storage.messages import (
     BULK_CHANNEL,
     PART_BYTES,
     REQUEST_TIMEOUT_SECONDS,
+    StorageUnavailableError,
     compute_transfer_timeout,
 )
 from tdopf.cluster.transport.client import RpcClient
@@ -22,6 +24,8 @@ from tdopf.cluster.transport.tasks import BackgroundTasks, map_concurrently
 _MINORITY_TIMEOUT_SECONDS = 1.0  # For the remaining replies, once a majority has answered.
 CONCURRENT_TRANSFERS = 32
 
+_ReplicaCall = tuple[asyncio.Future[Any], asyncio.Future[messages.LocateReply]]  # A call, and the query after it.
+
 
 class ReplicaGroup:
     def __init__(self, get_config: Callable[[], ClusterConfig], number: int, rpc: RpcClient) -> None:
@@ -29,22 +33,27 @@ class ReplicaGroup:
         self._number = number
         self._rpc = rpc
         self._uploads = BackgroundTasks()
+        self._needs_witness = False  # From a write that needed the witness until one that the others complete.
 
-    async def put(self, data: Buffer, *, uses_reserve: bool = False) -> BlobRef:
-        """Return once a majority has verified and fsynced ``data``. The transfer to the other replicas continues."""
+    async def put(self, data: Buffer, *, uses_reserve: bool = False, witness_delay_seconds: float = 1.0) -> BlobRef:
+        """Return once a majority has verified and fsynced ``data``. The transfer to the other replicas continues.
+
+        A witness receives it only if the other replicas fail to be that majority within ``witness_delay_seconds``.
+        """
         view = memoryview(data).cast("B")
         if uses_reserve or len(view) <= messages.MAX_WRITE_BYTES:
             ref, method = compute_blob_ref(view), messages.WRITE_RESERVED_BLOB if uses_reserve else messages.WRITE_BLOB
             request = method.encode_bulk_request(messages.WriteRequest(ref, memoryview(b"")), view)
-            await self.call_group(method, request, compute_transfer_timeout(ref.size), BULK_CHANNEL).gather_majority()
+            write = partial(self._call_replica, method, request, compute_transfer_timeout(ref.size), BULK_CHANNEL)
+            await self._write_to_majority(write, witness_delay_seconds)
             return ref
         hashing = self._uploads.start(asyncio.to_thread(compute_blob_ref, view))
-        config = self._get_config()
-        uploads = {
-            address: self._uploads.start(self._upload_parts(address, view, hashing), log_failure=False)
-            for address in config.get_storage_addresses(self._number)
-        }
-        await GroupCall(config.revision, uploads, uploads).gather_majority()
+
+        def start_upload(address: Address) -> _ReplicaCall:
+            upload = self._uploads.start(self._upload_parts(address, view, hashing), log_failure=False)
+            return upload, upload
+
+        await self._write_to_majority(start_upload, witness_delay_seconds)
         return await hashing
 
     async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
@@ -57,6 +66,19 @@ class ReplicaGroup:
             replies = group_call.list_valid_replies()
         majority = compute_majority(len(group_call.calls))
         return [ref for ref, *is_held in zip(refs, *replies, strict=True) if sum(is_held) < majority]
+
+    async def select_fully_replicated(self, refs: list[BlobRef]) -> list[BlobRef]:
+        """Return those of ``refs`` of which every replica has an intact copy, and restart their grace period.
+
+        Raise ``StorageUnavailableError`` unless all answer, with the caller's revision of the configuration.
+        """
+        revision = self._get_config().revision
+        views = await self._call_every_replica(messages.LOCATE_BLOBS, refs)
+        if any(view.config_revision != revision for view in views):
+            raise StorageUnavailableError(f"some replica does not have revision {revision} of the configuration")
+        held = [refs[index] for index in set.intersection(*(set(view.held_indices) for view in views))]
+        replies = await self._call_every_replica(messages.RETAIN_BLOBS, held)
+        return [ref for ref, *is_intact in zip(held, *replies, strict=True) if all(is_intact)]
 
     async def probe_replicas(self) -> list[bool]:
         """Open the connections that writes use, and return whether each replica would accept a write."""
@@ -77,14 +99,47 @@ class ReplicaGroup:
     ) -> GroupCall[Reply]:
         config = self._get_config()
         addresses = config.get_storage_addresses(self._number)
-        calls = {
-            address: self._rpc.call(address, method, request, timeout=timeout, channel=channel) for address in addresses
-        }
-        queries = {
-            address: self._rpc.call(address, messages.LOCATE_BLOBS, [], timeout=timeout, channel=channel)
-            for address in addresses
-        }
-        return GroupCall(config.revision, calls, queries)
+        calls = {address: self._call_replica(method, request, timeout, channel, address) for address in addresses}
+        return _create_group_call(config, calls)
+
+    def _call_replica(
+        self,
+        method: Method[Request, Reply],
+        request: Request | EncodedRequest[Request],
+        timeout: float,
+        channel: str,
+        address: Address,
+    ) -> _ReplicaCall:
+        call = self._rpc.call(address, method, request, timeout=timeout, channel=channel)
+        return call, self._rpc.call(address, messages.LOCATE_BLOBS, [], timeout=timeout, channel=channel)
+
+    async def _call_every_replica(self, method: Method[Request, Reply], request: Request) -> list[Reply]:
+        group_call = self.call_group(method, request, REQUEST_TIMEOUT_SECONDS)
+        await asyncio.wait(group_call.list_futures())
+        replies = group_call.list_valid_replies()
+        if len(replies) < len(group_call.calls):
+            raise StorageUnavailableError(f"only {len(replies)} of {len(group_call.calls)} storage nodes answered")
+        return replies
+
+    async def _write_to_majority(self, write: Callable[[Address], _ReplicaCall], witness_delay_seconds: float) -> None:
+        config = self._get_config()
+        nodes = config.storage_groups.get(self._number, [])
+        witnesses = [node.address for node in nodes if node.host == config.witness_name]
+        writes = {node.address: write(node.address) for node in nodes if node.address not in witnesses}
+        if witnesses:
+            gather_majority = _create_group_call(config, writes, len(witnesses)).gather_majority
+
+            async def save_without_witness() -> None:
+                await gather_majority()
+                self._needs_witness = False
+
+            saving = self._uploads.start(save_without_witness(), log_failure=False)
+            await asyncio.wait([saving], timeout=0.0 if self._needs_witness else witness_delay_seconds)
+            if saving.done() and not saving.exception():
+                return
+            self._needs_witness = True
+            writes |= {address: write(address) for address in witnesses}
+        await _create_group_call(config, writes).gather_majority()
 
     async def _upload_parts(
         self, address: Address, data: memoryview, ref: asyncio.Future[BlobRef]
@@ -104,3 +159,10 @@ class ReplicaGroup:
         return await self._rpc.call(
             address, messages.LOCATE_BLOBS, [], timeout=compute_transfer_timeout(len(data)), channel=BULK_CHANNEL
         )
+
+
+def _create_group_call(
+    config: ClusterConfig, calls: dict[Address, _ReplicaCall], omitted_count: int = 0
+) -> GroupCall[Any]:
+    queries = {address: query for address, (_, query) in calls.items()}
+    return GroupCall(config.revision, {address: call for address, (call, _) in calls.items()}, queries, omitted_count)

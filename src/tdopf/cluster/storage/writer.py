@@ -90,11 +90,13 @@ class BlobWriter:
     ) -> tuple[int, BlobRef]:
         """Return the group that acknowledged first. Those before it in ``ranked`` are demoted."""
         slots = asyncio.Semaphore(_MAX_CONCURRENT_ATTEMPTS)
+        hedge_delay = _HEDGE_SECONDS + len(data) / hedge_bytes_per_second
 
         async def write_to_group(number: int) -> tuple[int, BlobRef]:
             try:
                 async with slots:
-                    return number, await self._get_group(number).put(data, uses_reserve=uses_reserve)
+                    group = self._get_group(number)
+                    return number, await group.put(data, uses_reserve=uses_reserve, witness_delay_seconds=hedge_delay)
             except StorageUnavailableError:
                 self._demote_group(number)
                 raise
@@ -102,7 +104,6 @@ class BlobWriter:
         if len(ranked) == 1:
             return await write_to_group(ranked[0])
         attempts = [partial(write_to_group, number) for number in ranked]
-        hedge_delay = _HEDGE_SECONDS + len(data) / hedge_bytes_per_second
         try:
             winner, ref = await run_hedged(attempts, hedge_delay, (StorageUnavailableError,))
         except AttemptsFailedError as error:

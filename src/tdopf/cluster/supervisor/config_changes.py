@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.transitions import Change, record_clock_gaps
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.config.schema import DEFAULT_SITE, ClusterConfig, Role
 from tdopf.cluster.runtime.clock_exchange import fetch_single_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
+from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION, confirm_upgrade
 from tdopf.cluster.supervisor.config_exchange import (
     PROBE_TIMEOUT_SECONDS,
     fetch_newest_config,
@@ -48,6 +48,8 @@ async def update_config(
     await validate_successor(current, updated)
     if len(current.storage_groups) == 1 < len(updated.storage_groups):
         await _require_upgraded_hosts(context, current)
+    if _has_sites(updated) and not _has_sites(current) and not await confirm_upgrade(context):
+        raise InputError("an earlier tdopf release cannot read a site or a witness: start and upgrade every host first")
     if len(updated.hosts) > 1 and current.get_nodes(Role.ETCD) and current.get_nodes(Role.STORAGE):
         await _store_single_clock_gaps(context)
     chosen, unreached_hosts = await _commit_successor(context, current, updated, accepts_data_loss)
@@ -97,6 +99,10 @@ async def _commit_successor(
     if (chosen := chosen or await fetch_newest_config(context)) is None:
         return None, []
     return chosen, await send_config(context, chosen, list(dict.fromkeys((*current.hosts, *chosen.hosts))))
+
+
+def _has_sites(config: ClusterConfig) -> bool:
+    return any(host.site != DEFAULT_SITE or host.witness for host in config.hosts)
 
 
 async def _store_single_clock_gaps(context: ClusterContext) -> None:

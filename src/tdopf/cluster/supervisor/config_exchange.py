@@ -164,12 +164,15 @@ def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
             raise InputError(
                 f"storage group {group} requires {len(host_names)} different hosts, got {', '.join(host_names)}"
             )
-    updated_hosts = {host.name: host for host in updated.hosts}
+    addresses = {host.name: (host.address, host.listen_host) for host in updated.hosts}
     names_by_address = {host.address: host.name for host in updated.hosts}
     for host in current.hosts:
         if (name := names_by_address.get(host.address, host.name)) != host.name:
             raise InputError(f"host {host.name} cannot be renamed to {name}, because its directory records its name")
-    if len(names := [host.name for host in current.hosts if updated_hosts.get(host.name, host) != host]) > 1:
+    names = [
+        host.name for host in current.hosts if addresses.get(host.name) not in (None, (host.address, host.listen_host))
+    ]
+    if len(names) > 1:
         raise InputError(f"change the address of one host at a time, not of {', '.join(names)}")
     for role in (Role.COORDINATOR, Role.GATEWAY):
         if current.get_nodes(role) and not updated.get_nodes(role):

@@ -152,6 +152,7 @@ class HostObserver:
     async def _sample_host(self, host: HostConfig, observed: _ObservedHost) -> None:
         rpc, bytes_per_second = self._context.rpc, 0.0
         has_link = host.name != self._host_name and not is_loopback(host.hostname)
+        has_link &= self._context.config.witness_name not in (host.name, self._host_name)  # Votes need no fast link.
         for size in _ECHO_SIZES:
             start_time = self._loop.time()
             ping = rpc.call(host.address, PING_HOST, self._get_interval(host), timeout=_PING_TIMEOUT_SECONDS)

@@ -21,6 +21,7 @@ from tdopf.cluster.config.certificates import renew_own_certificates, require_au
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.provisioning import get_host_directory, provision_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.config.sites import assign_sites
 from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.process import EtcdSettings
@@ -215,6 +216,12 @@ async def remove_host(context: ClusterContext, host_name: str) -> list[str]:
     return await update_config(context, lambda config: layout.remove_host(config, host_name))
 
 
+async def set_site(context: ClusterContext, site: str, host_names: Sequence[str]) -> list[str]:
+    return await update_config(
+        context, lambda config: replace(config, hosts=tuple(assign_sites(config.hosts, {site: set(host_names)})))
+    )
+
+
 async def move_node(
     context: ClusterContext, node_name: str, host_name: str, *, accepts_data_loss: bool = False
 ) -> list[str]:
@@ -264,7 +271,8 @@ async def add_storage_group(
 async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Sequence[str] = ()) -> None:
     """Give each named host (by default, all) ``worker_count`` workers. Surplus ones are drained, then removed."""
     await pull_config(context)
-    hosts = [context.config.get_host(name) for name in host_names] or context.config.hosts
+    hosts = [context.config.get_host(name) for name in host_names]
+    hosts = hosts or [host for host in context.config.hosts if not host.witness]
     port_filter = _select_port_filter(hosts)
 
     def scale_workers(config: ClusterConfig) -> ClusterConfig:

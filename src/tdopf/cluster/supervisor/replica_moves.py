@@ -122,13 +122,20 @@ async def _find_target_problem(context: ClusterContext, updated: ClusterConfig, 
 
 
 class _BlobSpreader:
-    """Has ``peers`` copy the blobs of ``node``, until ``copy_count`` of them hold each."""
+    """Has ``peers`` copy the blobs of ``node``, until ``copy_count`` of them hold each.
+
+    A witness copies nothing. In a group of three, a moving node's former directory is then the second copy.
+    """
 
     def __init__(self, context: ClusterContext, node: NodeConfig, copy_count: int) -> None:
-        self._context, self._node, self._copy_count = context, node, copy_count
+        self._context, self._node = context, node
+        self._witness_name = context.config.witness_name
+        group = context.config.storage_groups[node.storage_group]
+        self._copy_count = min(copy_count, sum(each != node and each.host != self._witness_name for each in group))
         self._unreplicated: dict[int, set[BlobRef]] | None = None  # By bucket.
 
     async def find_problem(self, peers: list[NodeConfig]) -> str | None:
+        peers = [peer for peer in peers if peer.host != self._witness_name]
         try:
             blob_count = await self._replicate_blobs(peers) if self._node.role is Role.STORAGE else 0
         except RpcError as error:

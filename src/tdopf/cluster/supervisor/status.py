@@ -9,7 +9,7 @@ from typing import Any, Literal
 import msgspec
 
 from tdopf.cluster.config.directory import Tokens
-from tdopf.cluster.config.schema import NodeConfig, Role
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.process import EtcdSettings
 from tdopf.cluster.etcd.recovery import Survey, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
@@ -48,6 +48,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     problem: str
     details: dict[str, Any]
     storage_group: int | None  # None for the other roles.
+    site: str
+    is_on_witness: bool
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -76,7 +78,7 @@ async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
         context.get_node_statuses(config.nodes),
         _find_resume_command(context),
     )
-    nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
+    nodes = [_build_report(config, node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
     are_nodes_ready = all(node.state in ("ready", "draining") and node.name in processes for node in nodes)
     if are_nodes_ready and tokens is None:  # etcd is slow, or the first read preceded the start of the last node.
         tokens = await read_current_tokens(context, _TOKENS_TIMEOUT_SECONDS)
@@ -178,7 +180,9 @@ def _describe_unreachable(node: NodeConfig) -> ProcessState:
     return ProcessState(node.name, problem=f"the supervisor of host {node.host} is not reachable")
 
 
-def _build_report(node: NodeConfig, process: ProcessState | None, status: NodeStatus | None) -> NodeReport:
+def _build_report(
+    config: ClusterConfig, node: NodeConfig, process: ProcessState | None, status: NodeStatus | None
+) -> NodeReport:
     process = process or _describe_unreachable(node)
     is_ready = status is not None and status.is_ready
     return NodeReport(
@@ -194,4 +198,6 @@ def _build_report(node: NodeConfig, process: ProcessState | None, status: NodeSt
         problem="copying from the other replicas" if status and status.details.get("is_copying") else process.problem,
         details=status.details if status else {},
         storage_group=node.storage_group if node.role is Role.STORAGE else None,
+        site=config.get_site(node),
+        is_on_witness=node.host == config.witness_name,
     )

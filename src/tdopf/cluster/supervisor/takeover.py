@@ -57,6 +57,8 @@ def take_over_cluster(
     """Serve from the host directory at ``path`` alone, at ``hostname``. A repetition completes an interrupted call."""
     directory = ClusterDirectory(path)
     current, host_name = directory.read_config(), directory.read_host_name()
+    if host_name == current.witness_name:
+        raise InputError(f"host {host_name} is a witness, which has no models or results: use another host")
     config = layout.reduce_to_host(current, host_name, hostname, count_cores())
     config = replace(config, cluster_id=secrets.token_hex(8), revision=current.revision + 1)
     member = _check_host(directory, config)
