@@ -105,7 +105,8 @@ class GridJob:
         self, cluster: RunningCluster | None, directory: Path, schedule: ForecastSchedule | None = None
     ) -> None:
         self.cluster = cluster
-        self.client = Client(cluster.urls, cluster.tokens.admin) if cluster else Client()
+        ca_file = cluster.directory.authority_certificate_path if cluster else None
+        self.client = Client(cluster.urls, cluster.tokens.admin, ca_file=ca_file) if cluster else Client()
         self.name = tomllib.loads((directory / "grid.toml").read_text())["name"]
         self._directory = directory
         self._series = ForecastSeries(directory, schedule or ForecastSchedule())

@@ -40,7 +40,8 @@ def delay_links(network: VirtualNetwork, round_trip_seconds: Mapping[tuple[str, 
             for source, destination in (link, link[::-1]):
                 address = network.addresses[destination]
                 routes[descriptors[source], socket.inet_aton(address)] = descriptors[destination], seconds / 2
-                network.run_ip(source, f"route add {address}/32 dev {_DEVICE} src {network.addresses[source]}")
+                # The route of ``cut_links`` has a lower metric, and so takes precedence.
+                network.run_ip(source, f"route add {address}/32 dev {_DEVICE} src {network.addresses[source]} metric 1")
         is_stopped = threading.Event()
         thread = threading.Thread(target=_forward_packets, args=(routes, is_stopped))
         thread.start()

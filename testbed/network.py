@@ -46,6 +46,8 @@ class VirtualNetwork:
                     neighbour = f"{self.addresses[destination]} dev eth0"
                     self.run_ip(source, f"neighbour replace {neighbour} lladdr {_UNUSED_MAC_ADDRESS} nud permanent")
                     stack.callback(self.run_ip, source, f"neighbour delete {neighbour}")
+                    self.run_ip(source, f"route add {neighbour}")  # A delayed link has another route.
+                    stack.callback(self.run_ip, source, f"route delete {neighbour}")
             yield
 
     @contextmanager

@@ -13,7 +13,7 @@ from tdopf.cluster.transport.versions import BUILD_ID, PROTOCOL_VERSION
 
 SCHEMA_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "protocols"
 # Omitted at their default, and given another value only once every host runs a release that has them.
-GATED_FIELDS = {"storage_group"}
+GATED_FIELDS = {"storage_group", "site", "witness"}
 
 
 def describe_type(info):

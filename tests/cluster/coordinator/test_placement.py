@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from tdopf.cluster.coordinator.replication.capacities import compute_site_capacities
 from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement, update_costs
 
 COSTS = {f"f{index}": cost for index, cost in enumerate(np.random.default_rng(1).lognormal(7, 0.6, 2400))}
@@ -86,3 +87,34 @@ def test_many_joining_workers_are_filled_without_single_moves(monkeypatch):
     assert compute_peak_to_mean_load(placement) < 1.05
     assert compute_peak_to_mean_load({key: Replicas(*reversed(each)) for key, each in placement.items()}) < 1.5
     assert all(DOMAINS[primary] != DOMAINS[standby] for primary, standby in placement.values())
+
+
+SITES = {worker: "east" if int(domain[1:]) < 4 else "west" for worker, domain in DOMAINS.items()}
+
+
+def plan_in_site(site, previous):
+    capacities = {DOMAINS[worker]: float(each == site) for worker, each in SITES.items()}
+    return plan_placement(COSTS, previous, DOMAINS, capacities, SITES)
+
+
+def test_standbys_are_in_the_other_site_or_else_on_another_host():
+    placement = plan_placement(COSTS, PLACEMENT, DOMAINS, sites=SITES)
+    assert all(SITES[primary] != SITES[standby] for primary, standby in placement.values())
+    east = {worker: site for worker, site in SITES.items() if site == "east"}
+    placement = plan_placement(COSTS, placement, {worker: DOMAINS[worker] for worker in east}, sites=east)
+    assert all(DOMAINS[primary] != DOMAINS[standby] for primary, standby in placement.values())
+
+
+def test_solving_in_one_site_is_stable_and_a_leader_in_the_other_site_loads_nothing():
+    placement = plan_in_site("east", {})
+    assert {(SITES[primary], SITES[standby]) for primary, standby in placement.values()} == {("east", "west")}
+    assert plan_in_site("east", placement) == placement
+    assert plan_in_site("west", placement) == {key: replicas[::-1] for key, replicas in placement.items()}
+
+
+@pytest.mark.parametrize(
+    ("delay_seconds", "work_seconds", "expected"), [(0.0, 0.0, 1.0), (0.0, 1.0, 1.0), (0.1, 0.3, 0.0), (0.1, 1.2, 0.5)]
+)
+def test_distant_site_gets_the_share_that_it_can_answer_for_in_time(delay_seconds, work_seconds, expected):
+    capacities = compute_site_capacities({"east": 4, "west": 4}, {"east": 0.0, "west": delay_seconds}, work_seconds)
+    assert capacities == pytest.approx({"east": 1.0, "west": expected})

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.config.layout import create_config
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS
 from tdopf.cluster.storage.digest import compute_blob_ref
@@ -19,12 +20,15 @@ class FakeMembership:
 
     def __init__(self, worker_count):
         self.workers = {
-            f"worker-{index}": SimpleNamespace(name=f"worker-{index}", failure_domain=str(index % 4), draining=False)
+            f"worker-{index}": SimpleNamespace(
+                name=f"worker-{index}", host="a", failure_domain=str(index % 4), draining=False
+            )
             for index in range(worker_count)
         }
         self.reachable_workers = set(self.workers)
         self.silent_workers = frozenset()
         self.changed_at = 0.0
+        self.config = create_config([])
         self.domain_capacities = {}
         self.change_events = set()
         self.loading_count = self.max_loading_count = 0

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections import Counter
+import math
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakSet
@@ -25,6 +26,7 @@ _MAX_HEARTBEATS_PER_SECOND = 50
 _EARLY_PROBES_PER_INTERVAL = 20
 _HEARTBEAT_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.5
+_ROUND_TRIP_SAMPLE_COUNT = 4
 _PROBED_ROLES = (Role.WORKER, Role.RELAY, Role.COORDINATOR, Role.STORAGE)
 _SLOW_SOLVES_BEFORE_DEMOTION = 2
 # If a larger fraction of the workers is slow, or raises errors, the cause is not in the workers.
@@ -41,6 +43,7 @@ class _Member:
         self.incarnation: str | None = None
         self.build: str | None = None  # None while the node does not answer.
         self.has_missed_heartbeat = False
+        self.round_trip_samples: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)  # Of heartbeats, in seconds.
         self.usable_worker_count = 0  # Of a coordinator: its own count_usable_workers.
         self.calls: dict[asyncio.Future[Any], None] = {}  # Used as an ordered set.
         self._checked_calls: set[asyncio.Future[Any]] = set()
@@ -61,8 +64,9 @@ class _Member:
 class Membership:
     """Every coordinator runs this, leader or not, so that a new leader finds its connections open."""
 
-    def __init__(self, context: ClusterContext) -> None:
+    def __init__(self, context: ClusterContext, host_name: str = "") -> None:
         self._context = context
+        self._host_name = host_name
         self._loop = asyncio.get_running_loop()
         self._members: dict[str, _Member] = {}
         self._slow_solve_counts: dict[GridId, dict[str, int]] = {}  # The consecutive slow solves of each worker.
@@ -136,6 +140,17 @@ class Membership:
 
     def get_relay(self, worker: str) -> str | None:
         return self.reachable_relays.get(self._members[worker].node.failure_domain)
+
+    def get_own_site(self) -> str:
+        return self.config.get_host_site(self._host_name)
+
+    def measure_site_delays(self) -> dict[str, float]:
+        """Return the round trip to each other site that has answered, in seconds: its shortest recent heartbeat."""
+        config, delays = self.config, dict[str, float]()
+        for member in self._members.values() if config.has_several_sites else ():
+            if member.build and (site := config.get_site(member.node)) != self.get_own_site():
+                delays[site] = min(delays.get(site, math.inf), *member.round_trip_samples)
+        return delays
 
     def get_incarnation(self, worker: str) -> str | None:
         """Return a value that changes when ``worker`` restarts, and so loses its state."""
@@ -243,7 +258,14 @@ class Membership:
 
     def record_machine_seconds(self, rounds: Iterable[Mapping[str, float]]) -> None:
         """Record one solve's reply times, by round and relay. They affect the next placement."""
-        if slowdowns := compute_slowdowns(rounds):
+        # A distant site has less work, so only the machines of one site are comparable.
+        site_rounds: list[dict[str, float]] = []
+        for seconds in rounds:
+            by_site: dict[str, dict[str, float]] = {}
+            for relay, value in seconds.items():
+                by_site.setdefault(self.config.get_site(self._members[relay].node), {})[relay] = value
+            site_rounds += by_site.values()
+        if slowdowns := compute_slowdowns(site_rounds):
             by_domain = {self._members[relay].node.failure_domain: value for relay, value in slowdowns.items()}
             self.domain_capacities = update_capacities(self.domain_capacities, by_domain)
             if self.domain_capacities:
@@ -293,8 +315,10 @@ class Membership:
         while True:
             member.is_suspected.clear()
             try:
+                start_time = self._loop.time()
                 call = self._context.rpc.call(member.node.address, GET_STATUS, None, timeout=_HEARTBEAT_TIMEOUT_SECONDS)
                 status = await call
+                member.round_trip_samples.append(self._loop.time() - start_time)
                 member.build, member.usable_worker_count = status.build, status.details.get("usable_worker_count", 0)
                 if self._is_avoided(member):
                     self._mark_unreachable(member, _SLOW_LINK_REASON)

@@ -31,7 +31,7 @@ class Services:
         self.parsers = ParserPool()
         self.priority = PriorityControl(self.catalog)
         self.screening_slots = asyncio.Semaphore(_CONCURRENT_SCREENINGS)
-        self.membership = Membership(context)
+        self.membership = Membership(context, context.directory.read_host_name())
         self.background_control = BackgroundControl(context, self.priority)
         self.audit_log = AuditLog(context.directory.get_node_directory(node_name))
         self.background = BackgroundTasks()

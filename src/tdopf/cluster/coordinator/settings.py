@@ -18,6 +18,19 @@ class StandbyMode(StrEnum):
     MIRROR = "mirror"
 
 
+class SolvingSites(StrEnum):
+    """Which sites have primaries. In every mode, a standby is in another site. See journal/sites.md."""
+
+    # Another site gets as many feeders as it can answer for within a round, despite its round trip.
+    AUTO = "auto"
+    # Only the leader's site. Off because it leaves the other cores idle during a large solve; turn it on if the link
+    # between the sites is narrow or erratic.
+    LEADER = "leader"
+    # Every worker gets an equal share. Off because each round then waits for the farthest site; turn it on if feeders
+    # take far longer than their size suggests.
+    ALL = "all"
+
+
 class CoordinatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     standby_mode: StandbyMode = StandbyMode.REPLAY
     # Send each round through the relays, which a cluster has by default only above 64 workers. See journal/fan-out.md.
@@ -26,6 +39,7 @@ class CoordinatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # because a worker's loss then restarts that solve, and can cost 3 s; turn it on if such forecasts saturate the
     # network. See journal/single-copy-warm-start.md.
     defer_warm_start_copies: bool = False
+    solving_sites: SolvingSites = SolvingSites.AUTO
     demotion_seconds: Annotated[float, Meta(ge=0)] = 900.0
     garbage_collection_interval_seconds: Annotated[float, Meta(gt=0)] = 6 * 3600.0
     garbage_grace_seconds: Annotated[float, Meta(gt=0)] = DEFAULT_GRACE_SECONDS

@@ -49,29 +49,31 @@ def plan_placement(
     previous: Mapping[str, Replicas],
     failure_domains: Mapping[str, str],
     capacities: Mapping[str, float] | None = None,
+    sites: Mapping[str, str] | None = None,
 ) -> dict[str, Replicas]:
     """Place the feeders that key ``costs`` on the workers that key ``failure_domains``, starting from ``previous``.
 
-    A standby is in another failure domain than its primary or, if there is only one domain, on another worker.
+    A standby is in another of the workers' ``sites`` than its primary. If there is only one, it is in another failure
+    domain or, if there is only one of those, on another worker.
     A worker's load as primary is proportional to its domain's entry in ``capacities``, which defaults to 1.
     """
     if not failure_domains or not costs:
         return dict.fromkeys(costs, Replicas(None, None))
     workers: dict[int, str] = dict(enumerate(sorted(failure_domains)))
     worker_index: dict[str | None, int] = {name: index for index, name in workers.items()}
-    domain = np.unique([failure_domains[name] for name in workers.values()], return_inverse=True)[1]
-    if not domain.any():
-        domain = np.arange(len(workers))
+    scopes = select_widest_scopes(failure_domains, sites or {})
+    domain = np.unique([scopes[name] for name in workers.values()], return_inverse=True)[1]
     cost = np.array(list(costs.values()), np.float64)
     primary, standby = np.array(
         [[worker_index.get(name, _NO_WORKER) for name in previous.get(key, (None, None))] for key in costs]
     ).T
 
-    is_promoted = primary == _NO_WORKER
-    primary[is_promoted] = standby[is_promoted]
-    former_primary = primary.copy()
     capacity = np.array([(capacities or {}).get(failure_domains[name], 1.0) for name in workers.values()])
-    _place_primaries(cost, primary, np.where(capacity < MIN_PRIMARY_CAPACITY * capacity.max(), 0.0, capacity))
+    capacity[capacity < MIN_PRIMARY_CAPACITY * capacity.max()] = 0.0
+    former_primary = np.where(primary == _NO_WORKER, standby, primary)
+    is_promoted = (standby != _NO_WORKER) & ((primary == _NO_WORKER) | (capacity[primary] == 0))
+    primary[is_promoted] = standby[is_promoted]
+    _place_primaries(cost, primary, capacity)
 
     # A feeder that moved keeps its former primary as standby if the former standby is no longer usable.
     for replacement in (former_primary, _NO_WORKER):
@@ -83,6 +85,12 @@ def plan_placement(
         key: Replicas(workers[first], workers.get(second))
         for key, first, second in zip(costs, primary.tolist(), standby.tolist(), strict=True)
     }
+
+
+def select_widest_scopes(failure_domains: Mapping[str, str], sites: Mapping[str, str]) -> Mapping[str, str]:
+    """Return, by worker, what a primary and its standby must not share: a site, a failure domain or the worker."""
+    scopes = (each for each in (sites, failure_domains) if len(set(each.values())) > 1)
+    return next(scopes, None) or {worker: worker for worker in failure_domains}
 
 
 def _sum_load(cost: FloatArray, worker: IntegerArray, worker_count: int) -> FloatArray:
@@ -127,9 +135,12 @@ def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArr
     """Spread standbys so that the loss of a worker, or of a domain, adds about the same load to each survivor."""
     worker_count = len(domain)
     is_allowed = domain[primary][:, None] != domain
-    _unplace_excess(cost, standby, np.zeros(worker_count), _STANDBY_IMBALANCE_TARGET)
+    # A domain with many primaries, such as the leader's site, can take fewer standbys than the others.
+    share = np.bincount(domain[primary], cost, domain.max() + 1) / (worker_count - np.bincount(domain))
+    base_load = share[domain] - share.min()
+    _unplace_excess(cost, standby, base_load, _STANDBY_IMBALANCE_TARGET)
     is_placed = standby != _NO_WORKER
-    load = _sum_load(cost, standby, worker_count)
+    load = base_load + _sum_load(cost, standby, worker_count)
     inherited_from_worker = np.zeros((worker_count, worker_count))
     inherited_from_domain = np.zeros((worker_count, worker_count))
     np.add.at(inherited_from_worker, (primary[is_placed], standby[is_placed]), cost[is_placed])
@@ -140,7 +151,7 @@ def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArr
         standby[feeder] = np.where(is_allowed[feeder], score, np.inf).argmin()
         for row in loads:
             row[standby[feeder]] += cost[feeder]
-    _balance_load(cost, standby, is_allowed, _STANDBY_IMBALANCE_TARGET)
+    _balance_load(cost, standby, is_allowed, _STANDBY_IMBALANCE_TARGET, base_load)
 
 
 def _balance_load(

@@ -57,11 +57,15 @@ class ReplicaDirectory:
             del self._holders[key][worker]
 
     def update_placement(
-        self, costs: Mapping[str, float], failure_domains: Mapping[str, str], capacities: Mapping[str, float]
+        self,
+        costs: Mapping[str, float],
+        failure_domains: Mapping[str, str],
+        capacities: Mapping[str, float],
+        sites: Mapping[str, str],
     ) -> None:
         previous = {key: self.placement.get(key) or self._infer_replicas(key) for key in costs}
         self._costs = costs
-        self.placement = plan_placement(costs, previous, failure_domains, capacities)
+        self.placement = plan_placement(costs, previous, failure_domains, capacities, sites)
 
     def infer_placement(self) -> None:
         """Adopt the placement that the inventories show, without balancing it."""

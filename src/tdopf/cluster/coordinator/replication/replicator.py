@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Hashable, Iterator
+from collections import Counter
+from collections.abc import Hashable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
@@ -14,8 +15,10 @@ from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import GridHealth
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.coordinator.membership import Membership
+from tdopf.cluster.coordinator.replication.capacities import ROUND_SECONDS_PER_NODE, compute_site_capacities
+from tdopf.cluster.coordinator.replication.placement import select_widest_scopes
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory, WorkerPlan
-from tdopf.cluster.coordinator.settings import CoordinatorSettings
+from tdopf.cluster.coordinator.settings import CoordinatorSettings, SolvingSites
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, GET_INVENTORY, Assignment, GridVersion, Inventory
 from tdopf.cluster.protocol.work import WORK_TIMEOUT_SECONDS
@@ -159,12 +162,12 @@ class Replicator:
     def get_health(self, leader: str) -> GridHealth:
         workers, reachable = self._membership.workers, self._membership.reachable_workers
         loaded_counts, warm_counts = [0, 0], [0, 0]  # Each counts primaries, then standbys.
-        domains = {name: node.failure_domain for name, node in workers.items()}
-        has_several_domains = len({node.failure_domain for node in workers.values() if not node.draining}) > 1
+        domains = {name: node.failure_domain for name, node in workers.items() if not node.draining}
+        scopes = select_widest_scopes(domains, self._get_sites(domains))
         for key, model in self._model.blobs.items():
             primary, standby = self.directory.placement.get(key, (None, None))
-            if has_several_domains and domains.get(primary or "") == domains.get(standby or ""):
-                standby = None  # One machine's loss would take both copies.
+            if scopes.get(primary or "", primary) == scopes.get(standby or "", standby):
+                standby = None  # The loss of one machine or site would take both copies.
             for rank, worker in enumerate((primary, standby)):
                 if replica := self.directory.get_replica(key, worker, reachable):
                     loaded_counts[rank] += replica.model == model
@@ -218,14 +221,21 @@ class Replicator:
         if not (self._has_inventories() and (is_taking_over or self._is_membership_settled())):
             return
         failure_domains = self._select_workers()
+        sites = self._get_sites(failure_domains)
+        mode = self._membership.config.get_settings("coordinator", CoordinatorSettings).solving_sites
         target = (self._model.version, self._version)
-        placement_inputs = (target, tuple(failure_domains.items()))
+        placement_inputs = (target, (tuple(failure_domains.items()), tuple(sites.values()), mode))
         is_held = target == self._placement_inputs[0] and self._loop.time() < self._held_until
         self._has_postponed_placement = is_held and placement_inputs != self._placement_inputs
         if not is_held and placement_inputs != self._placement_inputs:
             self._placement_inputs = placement_inputs
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
-            self.directory.update_placement(costs, failure_domains, self._membership.domain_capacities)
+            site_capacities = self._compute_site_capacities(sites, mode)
+            capacities = {
+                domain: self._membership.domain_capacities.get(domain, 1.0) * site_capacities.get(sites[worker], 1.0)
+                for worker, domain in failure_domains.items()
+            }
+            self.directory.update_placement(costs, failure_domains, capacities, sites)
         plan_inputs = self._get_plan_inputs()
         is_due = not self._calls or self._loop.time() >= self._next_plan_at
         if is_due and plan_inputs != self._plan_inputs and (not self._is_paused or self._is_loading_grid()):
@@ -247,6 +257,21 @@ class Replicator:
         demoted = self._membership.get_demoted_workers()
         preferred = [node for node in nodes if not node.draining and node.name not in demoted]
         return {node.name: node.failure_domain for node in preferred or nodes}
+
+    def _get_sites(self, workers: Mapping[str, str]) -> dict[str, str]:
+        config = self._membership.config
+        return {name: config.get_site(self._membership.workers[name]) for name in workers}
+
+    def _compute_site_capacities(self, sites: Mapping[str, str], mode: SolvingSites) -> dict[str, float]:
+        """``sites`` is by worker. A site without an entry in the result has the full capacity."""
+        worker_counts = Counter(sites.values())
+        if len(worker_counts) < 2 or mode is SolvingSites.ALL:
+            return {}
+        if mode is SolvingSites.LEADER and (own_site := self._membership.get_own_site()) in worker_counts:
+            return {site: float(site == own_site) for site in worker_counts}
+        delays = dict.fromkeys(worker_counts, 0.0) | self._membership.measure_site_delays()
+        work_seconds = ROUND_SECONDS_PER_NODE * sum(self._model.node_counts.values())
+        return compute_site_capacities(worker_counts, delays, work_seconds)
 
     def _is_membership_settled(self) -> bool:
         now, membership = self._loop.time(), self._membership

@@ -70,6 +70,8 @@ _STALL_TIMEOUT_FRACTION = 0.4
 _RELAYED_SLACK_SECONDS = 0.04
 # The first round queues behind the setups on a relay's connection. A direct request would overtake them and fail.
 _RELAYED_SETUP_SECONDS = 0.1
+# To the farthest site with primaries. The query of a late worker's CPU time must fit into a part of the slack.
+_SLACK_ROUND_TRIPS = 2
 # A restart repeats the attempt, so a worker that cannot be hedged may cause this fraction of the attempt's duration.
 _MAX_DELAY_FRACTION = 0.25
 
@@ -138,6 +140,9 @@ class Attempt:
         # Where replicas diverge, a standby's reply would only make the primary's state useless.
         self._exclusive_routes = routes if errors.has_diverged_replicas else None
         self.home_batches = group_feeders({index: route.worker for index, route in enumerate(routes)})
+        delays, get_site = membership.measure_site_delays(), membership.config.get_site
+        sites = {get_site(membership.workers[worker]) for worker in self.home_batches if delays}
+        self._round_trip_seconds = max((delays.get(site, 0.0) for site in sites), default=0.0)
         self.cold_feeder_count = sum(route.warm_id == COLD_START for route in routes)
         self._setups = [
             FeederSetup(key, blob, route.warm_id)
@@ -176,9 +181,10 @@ class Attempt:
         excluded = batches.keys() - self._get_usable_workers()
         self._log.outdated_workers |= excluded
         destinations = self._plan_destinations(batches, mirrored)
+        added_seconds = _SLACK_ROUND_TRIPS * self._round_trip_seconds
         if destinations.groups:
-            added_seconds = _RELAYED_SLACK_SECONDS if self._round else _RELAYED_SETUP_SECONDS
-            rules = replace(rules, slack_seconds=rules.slack_seconds + added_seconds)
+            added_seconds += _RELAYED_SLACK_SECONDS if self._round else _RELAYED_SETUP_SECONDS
+        rules = replace(rules, slack_seconds=rules.slack_seconds + added_seconds)
         logic = Round(tag, destinations, len(rows), self._list_replicas, rules, started, _MAX_ROUND_CPU_SECONDS)
         reply_rows = np.empty((len(rows), len(Reply) if isinstance(task, Exchange) else 0))
         active = _ActiveRound(logic, rules, started, task, rows, audit, self._loop.create_future(), reply_rows)
