@@ -330,6 +330,7 @@ class NodeHealth(Struct, frozen=True):
     failure_domain: str
     is_up: bool
     details: dict[str, Any]
+    site: Annotated[str, Meta(description="That of the node's host.")] = "default"
 
 
 class GridHealth(Struct, frozen=True):

@@ -55,6 +55,10 @@ def _print_health(health: "ClusterHealth") -> None:
     node_counts = Counter(node.role for node in health.nodes)
     up_counts = Counter(node.role for node in health.nodes if node.is_up)
     print_table(["Role", "Up", "Total"], [[role, up_counts[role], count] for role, count in node_counts.items()])
+    if len(site_counts := Counter(node.site for node in health.nodes)) > 1:
+        up_counts = Counter(node.site for node in health.nodes if node.is_up)
+        click.echo()
+        print_table(["Site", "Up", "Total"], [[site, up_counts[site], count] for site, count in site_counts.items()])
     disk_rows = [_format_disk_row(node) for node in health.nodes if "free_bytes" in node.details]
     if disk_rows:
         click.echo()

@@ -13,6 +13,7 @@ from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_current_failure, get_stale_reason, select_next_case
 from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.config.sites import find_site_risks
 from tdopf.cluster.etcd.membership import find_voter_id, list_members
 from tdopf.cluster.etcd.messages import Json
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
@@ -97,6 +98,7 @@ class HealthProbe:
                 node.failure_domain,
                 bool(status and status.is_ready),
                 status.details if status else {},
+                self._context.config.get_site(node),
             )
             for node, status in zip(configs, statuses.values(), strict=True)
         )
@@ -114,6 +116,7 @@ class HealthProbe:
         )
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
         warnings += [*build_warnings, *certificate_warnings, *_find_shared_hosts(self._context.config)]
+        warnings += find_site_risks(self._context.config)
         slow_resources = {
             host.name: tuple(sorted({each.resource for each in slow_hosts if each.name == host.name}))
             for host in self._context.config.hosts
@@ -156,7 +159,8 @@ class HealthProbe:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
         now, served = CLUSTER_CLOCK.get_time(), [grid for grid in records if grid.name not in listed.errors]
-        problems = [*listed.errors.values(), *_find_grid_problems(grids), *_find_stopped_grids(served, now)]
+        scope = " in another site" if self._context.config.has_several_sites else ""
+        problems = [*listed.errors.values(), *_find_grid_problems(grids, scope), *_find_stopped_grids(served, now)]
         problems += [*model_problems, *collection.find_problems(), *_find_missing_voters(self._context.config, members)]
         return (
             grids,
@@ -301,9 +305,9 @@ def _find_node_problems(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
             yield f"grid {grid} needs blobs that have no mirror yet, so the loss of one storage group can stop it"
 
 
-def _find_grid_problems(grids: dict[str, GridHealth | None]) -> Iterator[str]:
+def _find_grid_problems(grids: dict[str, GridHealth | None], standby_scope: str = "") -> Iterator[str]:
     for name, grid in grids.items():
         if grid is None:
             yield f"grid {name} has no leading coordinator"
         elif grid.feeders_without_standby:
-            yield f"grid {name} has {grid.feeders_without_standby} feeders without a standby"
+            yield f"grid {name} has {grid.feeders_without_standby} feeders without a standby{standby_scope}"
