@@ -13,8 +13,7 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -31,7 +30,7 @@ from testbed.sites import SITES, isolate_site, kill_site, list_site_urls, start_
 from testbed.solving_cluster import get_leader, wait_until_replicated
 
 _FAULTS = {"cut off": isolate_site, "lost": kill_site}
-_READ_COUNT = 10
+_READ_COUNT = 5
 _SETTINGS_RELOAD_SECONDS = 1.5
 
 
@@ -41,7 +40,10 @@ class SiteJob:
         self._job = GridJob(deployment, grid_directory)
         self.samples: dict[str, list[Sample]] = defaultdict(list)
         self.read_seconds: dict[str, list[float]] = defaultdict(list)
-        with self._connect("east"):
+        token, ca_file = deployment.tokens.admin, deployment.directory.authority_certificate_path
+        self._clients = {site: Client(list_site_urls(deployment, site), token, ca_file=ca_file) for site in SITES}
+        for site in SITES:  # A client's first submission also fetches the grid's ETag.
+            self._select_gateways(site)
             self._job.add_grid()
             self._measure_forecast()
 
@@ -49,9 +51,9 @@ class SiteJob:
         for mode in modes:
             self._set_mode(mode)
             for role, site in self._get_sites().items():
-                with self._connect(site):
-                    self.samples[f"{mode}, gateway in {role}"].append(self._measure_forecast())
-                    self._measure_reads(f"gateway in {role}")
+                self._select_gateways(site)
+                self.samples[f"{mode}, gateway in {role}"].append(self._measure_forecast())
+                self._measure_reads(f"gateway in {role}")
 
     def inject_faults(self) -> None:
         """Lose each site while a forecast is being solved, and submit one more without that site."""
@@ -59,7 +61,8 @@ class SiteJob:
         for name, inject_fault in _FAULTS.items():
             for role in self._get_sites():
                 site = self._get_sites()[role]
-                with self._connect(*SITES.keys() - {site}), ExitStack() as stack:
+                self._select_gateways(*SITES.keys() - {site})
+                with ExitStack() as stack:
                     sample = self._job.time_forecast(
                         *self._job.take_forecast(),
                         partial(self._start_fault, stack, inject_fault(self._deployment, site)),
@@ -68,9 +71,8 @@ class SiteJob:
                     self.samples["one site down"].append(self._job.time_forecast(*self._job.take_forecast()))
                     self._measure_reads("one site down")
                 self._deployment.wait_until_ready()
-                with self._connect(site):
-                    wait_until(lambda: not self._job.client.get_health().problems, timeout=300)
-                    self._measure_forecast()
+                wait_until(lambda: not self._job.client.get_health().problems, timeout=300)
+                self._measure_forecast()
 
     def _start_fault(self, stack: ExitStack, fault: Any) -> None:
         solves = [sample.phase_seconds["feeders"] for sample in self.samples["auto, gateway in the leader's site"]]
@@ -88,12 +90,8 @@ class SiteJob:
         site = config.get_site(config.get_node(get_leader(self._deployment, self._job.name)))
         return {"the leader's site": site, "the other site": next(iter(SITES.keys() - {site}))}
 
-    @contextmanager
-    def _connect(self, site: str) -> Iterator[None]:
-        urls, ca_file = list_site_urls(self._deployment, site), self._deployment.directory.authority_certificate_path
-        with Client(urls, self._deployment.tokens.admin, ca_file=ca_file) as self._job.client:
-            self._job.client.list_grids()
-            yield
+    def _select_gateways(self, site: str) -> None:
+        self._job.client = self._clients[site]
 
     def _measure_forecast(self) -> Sample:
         sample = self._job.time_forecast(*self._job.take_forecast())

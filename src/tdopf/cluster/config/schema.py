@@ -108,16 +108,16 @@ class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, 
     def get_site(self, node: NodeConfig) -> str:
         return self.get_host_site(node.host)
 
-    def rank_storage_address(self, address: Address, host_name: str | None) -> int:
-        """Return the order in which ``host_name`` reads: 0 for its own site, 1 for another and 2 for the witness."""
-        node = self._storage_nodes.get(address)
+    def rank_replica_address(self, address: Address, host_name: str | None) -> int:
+        """Return the order in which ``host_name`` asks: 0 for its own site, 1 for another and 2 for the witness."""
+        node = self._replicas.get(address)
         if node and node.host == self.witness_name:
             return 2
         return int(not (node and host_name and self.get_site(node) == self.get_host_site(host_name)))
 
     @cached_property
-    def _storage_nodes(self) -> dict[Address, NodeConfig]:
-        return {node.address: node for node in self.get_nodes(Role.STORAGE)}
+    def _replicas(self) -> dict[Address, NodeConfig]:
+        return {node.address: node for node in self.nodes if node.role in (Role.ETCD, Role.STORAGE)}
 
     def get_storage_addresses(self, group: int) -> list[Address]:
         return [node.address for node in self.storage_groups.get(group, ())]

@@ -17,7 +17,7 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.admission import CONCURRENCY, RequestQueue, TrafficClass
 from tdopf.cluster.etcd.agreement import Responses
 from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, Json
-from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.transport.tasks import AttemptsFailedError, BackgroundTasks, gather_quorum
 
 # gRPC status codes: cancelled, unknown, deadline exceeded, internal, unavailable.
 _RETRYABLE_CODES = {1, 2, 4, 13, 14}
@@ -47,7 +47,14 @@ class AdmittedRequest:
 
 
 class EtcdEndpoints:
-    def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        get_addresses: Callable[[], Sequence[Address]],
+        tls_context: ssl.SSLContext,
+        rank_address: Callable[[Address], int] = lambda _: 0,
+    ) -> None:
+        """``rank_address`` is lower for a nearer member."""
+        self._rank_address = rank_address
         self._get_addresses = get_addresses
         self._tls_context = tls_context
         self._ranks: dict[Address, int] = {}
@@ -75,15 +82,20 @@ class EtcdEndpoints:
 
     def get_addresses(self) -> list[Address]:
         """Return the members' addresses, starting with those that answered last."""
-        return sorted(self._get_addresses(), key=lambda address: self._ranks.get(address, len(self._ranks)))
+        return sorted(
+            self._get_addresses(),
+            key=lambda address: (self._ranks.get(address, len(self._ranks)), self._rank_address(address)),
+        )
 
     def prefer_member(self, address: Address) -> None:
         """Send requests to ``address`` first, until another member answers in its stead."""
         self.prefer_members([address])
 
     def prefer_members(self, addresses: Collection[Address]) -> None:
-        """Move ``addresses`` before the other members. The order within both groups is kept."""
-        ranking = sorted(self.get_addresses(), key=lambda address: address not in addresses)
+        """Move ``addresses`` before the other members. The nearest of them come first; otherwise the order is kept."""
+        ranking = sorted(
+            self.get_addresses(), key=lambda each: (0, self._rank_address(each)) if each in addresses else (1, 0)
+        )
         self._ranks = {address: rank for rank, address in enumerate(ranking)}
 
     async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
@@ -189,15 +201,19 @@ class EtcdEndpoints:
             for attempt in running:
                 _abandon_attempt(attempt)
 
-    async def fetch_from_all(self, request: AdmittedRequest, body: Json) -> dict[Address, Json]:
-        """Send a serializable read to every member. Return no response if one fails, or has no capacity for it."""
-        addresses, data = self.get_addresses(), msgspec.json.encode(body)
-        if not all(map(request.queue.has_capacity, addresses)):
+    async def fetch_applied(self, request: AdmittedRequest, body: Json, response_count: int) -> dict[Address, Json]:
+        """Send a serializable read to every member. Return ``response_count`` or more responses, or none."""
+        addresses, data = list(filter(request.queue.has_capacity, self.get_addresses())), msgspec.json.encode(body)
+        if len(addresses) < response_count:
             return {}
         attempts = [self._start_counted_attempt(each, request.path, data, request.queue, False) for each in addresses]
         try:
-            return dict(zip(addresses, await asyncio.gather(*map(asyncio.shield, attempts)), strict=True))
-        except EtcdError:
+            await gather_quorum(attempts, response_count)
+            pairs = zip(addresses, attempts, strict=True)
+            return {
+                address: attempt.result() for address, attempt in pairs if attempt.done() and not attempt.exception()
+            }
+        except AttemptsFailedError:
             return {}
         finally:
             for attempt in attempts:

@@ -67,8 +67,8 @@ class TransactionSender:
     ) -> TransactionResult:
         async with self._endpoints.admit_request("kv/txn", READ_HEDGE_SECONDS, timeout, traffic_class) as request:
             read_from_majority = partial(self._read_from_majority, request, comparisons, success, failure)
-            # Batching bounds the rate of the further requests. ONE_MEMBER is for clients of some members only.
-            is_batch = traffic_class is TrafficClass.READ_BATCH and not comparisons
+            # Both classes bound the rate of the further requests. ONE_MEMBER is for clients of some members only.
+            is_batch = traffic_class in (TrafficClass.READ_BATCH, TrafficClass.PRIORITY) and not comparisons
             if not is_batch or self._confirmations.policy is ConfirmationPolicy.ONE_MEMBER:
                 return await read_from_majority()
             read_from_all = partial(self._read_from_all, request, _select_gets(success))
@@ -89,16 +89,23 @@ class TransactionSender:
         That answer is linearizable, because some member has applied each write that a client has seen. It takes one
         round trip, where a follower's linearizable answer takes three to five.
         """
-        operations = [{"request_range": get.to_json()["request_range"] | {"serializable": True}} for get in gets]
         start_time, seconds = time.monotonic(), 0.0
         try:
-            responses = await self._endpoints.fetch_from_all(request, {"success": operations})
-            if len(find_agreeing_members(responses)) < len(self._endpoints.get_addresses()):
-                raise EtcdUnavailableError("the etcd members have not all applied the same values")
+            result = await self._read_applied(request, gets, len(self._endpoints.get_addresses()))
             seconds = time.monotonic() - start_time
         finally:
             self._unanimous_read_seconds = seconds
-        return decode_transaction(next(iter(responses.values())), max(list_revisions(responses)))
+        return result
+
+    async def _read_applied(
+        self, request: AdmittedRequest, gets: Sequence[Get], member_count: int
+    ) -> TransactionResult:
+        """Return the values that ``member_count`` members have applied, without asking their leader."""
+        operations = [{"request_range": get.to_json()["request_range"] | {"serializable": True}} for get in gets]
+        responses = await self._endpoints.fetch_applied(request, {"success": operations}, member_count)
+        if len(agreed := find_agreeing_members(responses)) < member_count:
+            raise EtcdUnavailableError(f"fewer than {member_count} etcd members have applied the same values")
+        return decode_transaction(responses[agreed[0]], max(list_revisions(responses)))
 
     async def _read_from_majority(
         self,
@@ -189,10 +196,15 @@ class TransactionSender:
         if not gets or (self._confirmations.count_required() == 1 and not self._forward_read):
             return True
         gets = [replace(get, revision=get.revision or result.revision) for get in gets]
+        attempts = [partial(self._read_from_majority, request, [], gets, [])]
+        if self._confirmations.policy is not ConfirmationPolicy.ONE_MEMBER:
+            # The values at a given revision never change, so any majority that has applied it confirms them.
+            majority = compute_majority(len(self._endpoints.get_addresses()))
+            attempts.append(partial(self._read_applied, request, gets, majority))
         try:
-            reads = (await self._read_from_majority(request, [], gets, [])).reads
-        except EtcdUnavailableError:
-            raise
+            reads = (await run_hedged(attempts, _DISTANT_READ_SECONDS, (EtcdUnavailableError,))).reads
+        except AttemptsFailedError as error:
+            raise EtcdUnavailableError(str(error)) from error
         except EtcdError:  # The majority lacks that revision.
             return False
         if put is None:

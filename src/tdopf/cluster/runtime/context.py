@@ -52,12 +52,22 @@ class ClusterContext:
             partial(self._get_addresses, Role.ETCD),
             self.directory.create_tls_context(server_side=False),
             forward_read=lambda address, read: forward_read(self.config, self.rpc, address, read),
+            rank_address=self.rank_address,
         )
 
     @cached_property
     def blobs(self) -> BlobClient:
-        host_name = self.directory.read_host_name() if self.directory.host_name_path.exists() else None
-        return BlobClient(self.directory.get_config, self.rpc, host_name)
+        return BlobClient(self.directory.get_config, self.rpc, self.rank_address)
+
+    @cached_property
+    def _host_name(self) -> str | None:
+        """None in the administrator's directory."""
+        return self.directory.read_host_name() if self.directory.host_name_path.exists() else None
+
+    def rank_address(self, address: Address) -> int:
+        """Return a lower number for a nearer replica."""
+        config = self.config
+        return config.rank_replica_address(address, self._host_name) if config.has_several_sites else 0
 
     async def get_node_statuses(
         self, nodes: Iterable[NodeConfig] | None = None, *, timeout: float = 2.0

@@ -34,11 +34,16 @@ _BLOBS_PER_RETAIN = 500
 
 
 class BlobClient:
-    def __init__(self, get_config: Callable[[], ClusterConfig], rpc: RpcClient, host_name: str | None = None) -> None:
+    def __init__(
+        self,
+        get_config: Callable[[], ClusterConfig],
+        rpc: RpcClient,
+        rank_address: Callable[[Address], int] = lambda _: 0,
+    ) -> None:
         self._get_config = get_config
         self._rpc = rpc
         self._get_group = cache(lambda number: ReplicaGroup(get_config, number, rpc))
-        self._reader = BlobReader(rpc, lambda address: get_config().rank_storage_address(address, host_name))
+        self._reader = BlobReader(rpc, rank_address)
         self._writer = BlobWriter(get_config, self._get_group)
         self.keep_connected = self._writer.keep_connected
         self.wait_for_mirrors = self._writer.wait_for_mirrors  # A short-lived writer calls this before it exits.

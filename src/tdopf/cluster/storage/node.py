@@ -161,16 +161,13 @@ async def run_storage(context: NodeContext) -> None:
     def is_witness() -> bool:
         return context.config.witness_name == context.node.host
 
-    def rank_address(address: Address) -> int:
-        return context.config.rank_storage_address(address, context.node.host)
-
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
     store = BlobStore(context.data_directory, settings.min_free_bytes)
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
     repairer = Repairer(
-        store, committer, marks, context.rpc, get_peers, context.data_directory, is_witness, rank_address
+        store, committer, marks, context.rpc, get_peers, context.data_directory, is_witness, context.rank_address
     )
     group = ReplicaGroup(context.directory.get_config, context.node.storage_group, context.rpc)
     has_etcd_quorum = partial(is_etcd_authoritative, context)
