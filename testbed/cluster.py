@@ -13,6 +13,7 @@ import psutil
 
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, stop_supervisor
 from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context, start_local_cluster
@@ -62,6 +63,19 @@ async def find_etcd_leader(context):
         if status["leader"] == status["header"]["member_id"]:
             return member.name
     raise RuntimeError("etcd has no leader")
+
+
+def transfer_etcd_leadership(cluster, member):
+    async def transfer_leadership(context):
+        with suppress(EtcdError, RuntimeError):
+            if (leader := context.config.get_node(await find_etcd_leader(context))) == member:
+                return True
+            post = context.etcd.endpoints.post_to_member
+            member_id = (await post(member.address, "maintenance/status", {}))["header"]["member_id"]
+            await post(leader.address, "maintenance/transfer-leadership", {"targetID": member_id})
+        return False
+
+    wait_until(lambda: cluster.run(transfer_leadership))
 
 
 class RunningCluster:

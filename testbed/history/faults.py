@@ -2,16 +2,14 @@
 
 import itertools
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from functools import partial
 
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
-from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.runtime.context import ClusterContext
 from testbed.clocks import set_clock_error
-from testbed.cluster import INFRASTRUCTURE_ROLES, find_etcd_leader, wait_until
+from testbed.cluster import INFRASTRUCTURE_ROLES, transfer_etcd_leadership, wait_until
 from testbed.deployment import RunningDeployment
 from testbed.history.workloads import PROGRESS_TIMEOUT_SECONDS
 from testbed.slow_disks import delay_fsyncs
@@ -106,17 +104,7 @@ def choose_slow_host(deployment: RunningDeployment, excluded_name: str) -> str:
     config = deployment.config
     host_name = next(node.host for node in config.get_nodes(Role.COORDINATOR) if node.host != excluded_name)
     member = next(node for node in config.get_nodes(Role.ETCD) if node.host == host_name)
-
-    async def transfer_leadership(context: ClusterContext) -> bool:
-        with suppress(EtcdError, RuntimeError):
-            if (leader := config.get_node(await find_etcd_leader(context))) == member:
-                return True
-            post = context.etcd.endpoints.post_to_member
-            member_id = (await post(member.address, "maintenance/status", {}))["header"]["member_id"]
-            await post(leader.address, "maintenance/transfer-leadership", {"targetID": member_id})
-        return False
-
-    wait_until(lambda: deployment.run(transfer_leadership))
+    transfer_etcd_leadership(deployment, member)
     return host_name
 
 

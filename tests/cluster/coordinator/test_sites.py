@@ -8,7 +8,7 @@ import pytest
 
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
-from testbed.cluster import wait_until
+from testbed.cluster import transfer_etcd_leadership, wait_until
 from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from testbed.sites import SITES, WITNESS_NAME, isolate_site, list_site_urls, start_sites
 from testbed.solving_cluster import get_leader, suspend_nodes, wait_until_replicated
@@ -51,6 +51,19 @@ def test_site_is_changed_while_serving_and_health_names_the_risk(deployment):
         run_tdopf("cluster", "set-site", "west", "c", "--data-dir", deployment.path)
         wait_until(lambda: not [warning for warning in client.get_health().warnings if "site" in warning])
     assert f"{WITNESS_NAME} (witness)" in run_tdopf("cluster", "status", "--data-dir", deployment.path)
+
+
+def test_witness_gives_up_the_leadership_of_etcd(deployment):
+    (witness,) = [node for node in deployment.config.get_nodes(Role.ETCD) if node.host == WITNESS_NAME]
+    transfer_etcd_leadership(deployment, witness)
+
+    def is_led_elsewhere():
+        status = deployment.run(
+            lambda context: context.etcd.endpoints.post_to_member(witness.address, "maintenance/status", {})
+        )
+        return status.get("leader") not in (None, status["header"]["member_id"])
+
+    wait_until(is_led_elsewhere)
 
 
 def test_no_result_or_warm_start_is_lost_when_each_site_fails_in_turn(deployment):

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, nullcontext
 from dataclasses import dataclass
 
 import pytest
@@ -10,7 +10,7 @@ from aiohttp import web
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import EtcdUnavailableError, Get, encode_bytes
+from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Get, Put, encode_bytes
 from testbed.cluster import wait_until_async
 
 pytestmark = pytest.mark.anyio
@@ -28,9 +28,9 @@ class MockMember:
     async def answer_request(self, request):
         body = await request.json()
         self.write_count += any("request_range" not in each for each in (*body["success"], *body.get("failure", ())))
-        is_serializable = body["success"][0]["request_range"].get("serializable")
+        is_serializable = body["success"][0].get("request_range", {}).get("serializable")
         value = (is_serializable and self.applied_value) or self.value
-        if body["success"] == [Get("key").to_json()]:
+        if body["success"] in ([Get("key").to_json()], [Get("key", revision=1).to_json()]):
             self.read_count += 1
             await asyncio.sleep(self.read_delay_seconds)
         if not self.has_leader:
@@ -113,6 +113,15 @@ async def test_lagging_majority_answers_no_read_from_its_applied_state(etcd, mem
     for member in members:
         member.read_delay_seconds = 0.3
     assert (await etcd.get("key")).value == b"current"
+
+
+@pytest.mark.parametrize(("applied_count", "is_confirmed"), [(2, True), (1, False)])
+async def test_write_is_confirmed_by_a_majority_that_has_applied_it(etcd, members, applied_count, is_confirmed):
+    for index, member in enumerate(members):
+        member.read_delay_seconds, member.applied_value = 3600.0, None if index < applied_count else f"stale-{index}"
+    write = etcd.transact([Compare.mod_revision("key", 0)], [Put("key", b"current")], timeout=60 if is_confirmed else 1)
+    with nullcontext() if is_confirmed else pytest.raises(EtcdUnavailableError):
+        assert (await write).succeeded
 
 
 async def test_member_that_contradicts_a_majority_is_recorded(etcd, members):

@@ -1,4 +1,4 @@
-"""Moves etcd's leadership away from a slow host: every write and linearizable read waits for its disk and link."""
+"""Moves etcd's leadership away from a slow host or a witness: every write and linearizable read waits for it."""
 
 import asyncio
 import logging
@@ -16,6 +16,7 @@ from tdopf.cluster.transport.method import Method
 logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS, _SETTLED_POLL_SECONDS = 0.1, 1.0
+_WITNESS_POLL_SECONDS = 5.0
 _RETRY_COUNT = 20  # The other observers' votes follow this host's within a few samples.
 _TIMEOUT_SECONDS = 3.0
 
@@ -38,17 +39,30 @@ class EtcdLeadershipMover:
             await wait_for_vote()
             for _ in range(_RETRY_COUNT):
                 if slow_names := {host.name for host in await read_slow_hosts(self._context)}:
-                    if self._host_name not in slow_names:
+                    if self._host_name not in (*slow_names, self._context.config.witness_name):
                         await self._request_leadership(slow_names)
                     break
                 await asyncio.sleep(_RETRY_SECONDS)
             await asyncio.sleep(_SETTLED_POLL_SECONDS)
 
+    async def leave_leadership_as_witness(self) -> None:
+        """Run until cancelled. A witness is far from every coordinator and gateway, and may have a narrow link."""
+        while True:
+            await asyncio.sleep(_WITNESS_POLL_SECONDS)
+            members = self._context.config.get_nodes(Role.ETCD)
+            own = [each for each in members if each.host == self._host_name == self._context.config.witness_name]
+            if any(status.is_leader for status in (await self._client.read_statuses(own)).values()):
+                excluded = {self._host_name, *(host.name for host in await read_slow_hosts(self._context))}
+                others = [member for member in members if member.host not in excluded]
+                statuses = await self._client.read_statuses(others, _STATUS_TIMEOUT_SECONDS)
+                if successor := next((each for each in statuses.values() if each.has_leader), None):
+                    await self.yield_leadership(successor.member_id)
+
     async def yield_leadership(self, successor_id: int) -> None:
         async with self._transfer_lock:  # A second request would abort the first one's transfer.
             for member, status in (await self._read_own_statuses()).items():
                 if status.is_leader:
-                    logger.warning("moving etcd's leadership away from this slow host", extra={"node": member.name})
+                    logger.warning("moving etcd's leadership away from this host", extra={"node": member.name})
                     with suppress(EtcdUnavailableError):
                         await self._client.transfer_leadership(member.address, successor_id)
 

@@ -43,6 +43,7 @@ class HostMonitor:
             self._observer.observe_hosts(),
             self._sample_disk(),
             self._mover.request_leadership_forever(self._observer.wait_for_vote),
+            self._mover.leave_leadership_as_witness(),
         )
 
     def _answer_ping(self, interval_seconds: float) -> PingReply:

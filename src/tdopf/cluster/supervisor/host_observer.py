@@ -118,6 +118,8 @@ class HostObserver:
                 await self._sample_host(host, observed)
                 observation = observed.finish_sampling(start_time, self._loop.time())
                 votes = judge_host(host.name, self._collect_observations() | {host.name: observation})
+                if host.name == self._context.config.witness_name:  # It leads and solves nothing.
+                    votes = [vote for vote in votes if vote.cause is not Cause.LINK]
                 if needs_more_samples(observation):
                     self._suspicious_until = self._loop.time() + _URGENCY_SECONDS  # The comparison needs every host.
                     self._wake_probes()
@@ -152,7 +154,6 @@ class HostObserver:
     async def _sample_host(self, host: HostConfig, observed: _ObservedHost) -> None:
         rpc, bytes_per_second = self._context.rpc, 0.0
         has_link = host.name != self._host_name and not is_loopback(host.hostname)
-        has_link &= self._context.config.witness_name not in (host.name, self._host_name)  # Votes need no fast link.
         for size in _ECHO_SIZES:
             start_time = self._loop.time()
             ping = rpc.call(host.address, PING_HOST, self._get_interval(host), timeout=_PING_TIMEOUT_SECONDS)
