@@ -54,7 +54,7 @@ class EtcdLeadershipMover:
             if any(status.is_leader for status in (await self._client.read_statuses(own)).values()):
                 excluded = {self._host_name, *(host.name for host in await read_slow_hosts(self._context))}
                 others = [member for member in members if member.host not in excluded]
-                statuses = await self._client.read_statuses(others, _STATUS_TIMEOUT_SECONDS)
+                statuses = await self._client.read_statuses(others)
                 if successor := next((each for each in statuses.values() if each.has_leader), None):
                     await self.yield_leadership(successor.member_id)
 
