@@ -21,9 +21,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault is injected")
     parser.add_argument("--hosts", type=int, choices=(3, 5), default=3, help="each has a replica")
+    parser.add_argument("--sites", action="store_true", help="five hosts: two sites and a witness")
     options = parser.parse_args()
+    host_count = 5 if options.sites else options.hosts
     options.output_directory.mkdir(parents=True)
-    report = run_campaign(options.output_directory.resolve(), options.seed, options.rounds, options.hosts)
+    report = run_campaign(options.output_directory.resolve(), options.seed, options.rounds, host_count, options.sites)
     gaps = list(find_coverage_gaps(report))
     summary = {
         "status_codes": Counter(str(event.status_code) for events in report.events.values() for event in events),

@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
+from tdopf.cluster.config.schema import Role
 from testbed.deployment import RunningDeployment, start_deployment
 from testbed.link_delays import delay_links
 from testbed.network import create_network
@@ -37,6 +38,12 @@ def list_site_hosts(deployment: RunningDeployment, site: str) -> list[str]:
 def list_site_urls(deployment: RunningDeployment, site: str) -> list[str]:
     addresses = [deployment.network.addresses[name] for name in list_site_hosts(deployment, site)]
     return [url for url in deployment.urls if any(f"//{address}:" in url for address in addresses)]
+
+
+def count_witness_blobs(deployment: RunningDeployment) -> int:
+    (node,) = [node for node in deployment.config.get_nodes(Role.STORAGE) if node.host == WITNESS_NAME]
+    status = deployment.run(lambda context: context.get_node_statuses([node], timeout=60))[node.name]
+    return status.details["blob_count"]
 
 
 def isolate_site(deployment: RunningDeployment, site: str) -> AbstractContextManager[None]:

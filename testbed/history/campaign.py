@@ -2,8 +2,8 @@
 
 Faults end on progress, not after a time: a minority's lasts until every workload has run one whole cycle within it,
 and a majority's until every gateway has failed to serve. A slow machine therefore runs longer, and covers the same.
-With five hosts, a second one is paused during each minority's fault. While one host's clock is wrong, another has a
-slow link or disk.
+With five hosts, a second one is paused during each fault of one host. Those can also be two sites and a witness, of
+which a whole site is cut off or erased. While one host's clock is wrong, another has a slow link or disk.
 """
 
 import random
@@ -35,6 +35,7 @@ from testbed.history.recorder import Recorder, StudyRecorder
 from testbed.history.study_checks import find_study_violations
 from testbed.network import create_network
 from testbed.service import run_tdopf
+from testbed.sites import SITES, WITNESS_NAME, count_witness_blobs
 from testbed.solving_cluster import get_leader
 
 _WORKLOAD_CLASSES = {
@@ -61,6 +62,7 @@ class CampaignReport:
     faults: list[Fault]
     backups: list[Backup]
     urls: list[str]
+    has_sites: bool = False
 
 
 class _Client:
@@ -141,7 +143,7 @@ class _Campaign:
 
     def inject_faults(self) -> None:
         """Inject each kind of fault once, in random order, on the host of a random grid's leader."""
-        injectors = list((MINORITY_FAULTS | MAJORITY_FAULTS).items())
+        injectors = list(faults.select_faults(self._deployment.config.has_several_sites).items())
         self._generator.shuffle(injectors)
         for name, inject_fault in injectors:
             audit = self.workloads[self._generator.choice(["forecasts", "corrections", "retention", "tokens"])].audit
@@ -161,11 +163,12 @@ class _Campaign:
                     stack.enter_context(pause_host(self._deployment, self._generator.choice(peer_names)))
                 started = time.time()
                 outcomes = _collect_outcomes(observe_slow_host) if observe_slow_host else frozenset()
-                if name in MINORITY_FAULTS:
-                    self._wait_for_cycles(started)
-                else:
+                if name in MAJORITY_FAULTS:
                     self._record_outage()
-                self.faults.append(Fault(name, url, started, time.time(), resource, outcomes))
+                else:
+                    self._wait_for_cycles(started)
+                blob_count = count_witness_blobs(self._deployment) if name in faults.SITE_FAULTS else 0
+                self.faults.append(Fault(name, url, started, time.time(), resource, outcomes, blob_count))
             self._deployment.wait_until_ready(timeout=workloads.PROGRESS_TIMEOUT_SECONDS)
             self.workloads["forecasts"].run_cycle()
 
@@ -228,13 +231,16 @@ def _enable_clock_faults() -> Iterator[None]:
         yield
 
 
-def run_campaign(directory: Path, seed: int, round_count: int = 1, host_count: int = 3) -> CampaignReport:
+def run_campaign(
+    directory: Path, seed: int, round_count: int = 1, host_count: int = 3, has_sites: bool = False
+) -> CampaignReport:
     """Inject every kind of fault ``round_count`` times. The histories and the logs remain in ``directory``."""
     host_names = string.ascii_lowercase[:host_count]
+    options = {"sites": SITES, "witness_name": WITNESS_NAME} if has_sites else {}
     with (
         _enable_clock_faults(),
         create_network(host_names) as network,
-        start_deployment(directory, host_names, settings=_SETTINGS, network=network) as deployment,
+        start_deployment(directory, host_names, settings=_SETTINGS, network=network, **options) as deployment,
         ThreadPoolExecutor(len(_WORKLOAD_CLASSES) + 1) as executor,
     ):
         campaign = _Campaign(deployment, directory, seed)
@@ -260,4 +266,6 @@ def run_campaign(directory: Path, seed: int, round_count: int = 1, host_count: i
     violations |= collect_messages(
         (f"{name}/restoration", check_restoration(events[name], restored_events[name], backup)) for name in recorders
     )
-    return CampaignReport(violations, events, restored_events, campaign.faults, campaign.backups, deployment.urls)
+    return CampaignReport(
+        violations, events, restored_events, campaign.faults, campaign.backups, deployment.urls, has_sites
+    )

@@ -6,7 +6,7 @@ from tdopf.cluster.runtime.slow_hosts import RESOURCES
 from testbed.history.admin_checks import partition_by_revocation
 from testbed.history.campaign import CampaignReport
 from testbed.history.events import Event, Operation, split_case_id
-from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, SLOW_HOST_OUTCOMES, Fault
+from testbed.history.faults import MAJORITY_FAULTS, SITE_FAULTS, SLOW_HOST_OUTCOMES, Fault, select_faults
 
 _OUTCOMES_IN_EACH_MINORITY_FAULT = {
     "forecasts": {"status published"},
@@ -47,6 +47,8 @@ def _find_fault_gaps(report: CampaignReport, fault: Fault) -> Iterator[str]:
         yield from (f"{name} has no {outcome}" for outcome in sorted(expected - _collect_outcomes(events[name])))
     for outcome in sorted(SLOW_HOST_OUTCOMES - fault.slow_host_outcomes) if fault.slow_resource else ():
         yield f"the host with a slow {fault.slow_resource} lacks the outcome {outcome!r}"
+    if fault.name in SITE_FAULTS and not fault.witness_blob_count:
+        yield "the witness held no blob"
     if not any(fault.started < backup.started and backup.ended < fault.ended for backup in report.backups):
         yield "no backup succeeded"
     failures = [event for history in events.values() for event in history if event.status_code in (None, 503)]
@@ -57,7 +59,7 @@ def _find_fault_gaps(report: CampaignReport, fault: Fault) -> Iterator[str]:
 
 
 def find_coverage_gaps(report: CampaignReport) -> Iterator[str]:
-    missing_faults = (MINORITY_FAULTS | MAJORITY_FAULTS).keys() - {fault.name for fault in report.faults}
+    missing_faults = select_faults(report.has_sites).keys() - {fault.name for fault in report.faults}
     yield from (f"{name} was not injected" for name in sorted(missing_faults))
     missing_resources = set(RESOURCES) - {fault.slow_resource for fault in report.faults}
     yield from (f"no {resource} was slow" for resource in sorted(missing_resources))

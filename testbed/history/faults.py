@@ -2,12 +2,13 @@
 
 import itertools
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
+from testbed import sites
 from testbed.clocks import set_clock_error
 from testbed.cluster import INFRASTRUCTURE_ROLES, transfer_etcd_leadership, wait_until
 from testbed.deployment import RunningDeployment
@@ -27,6 +28,7 @@ class Fault:
     # Of a second host with a slow disk or link: "disk" or "link", and what ``observe_slow_host`` has seen.
     slow_resource: str | None = None
     slow_host_outcomes: frozenset[str] = frozenset()
+    witness_blob_count: int = 0  # At the end of a site's fault.
 
 
 def _list_peers(deployment: RunningDeployment, host_name: str) -> list[str]:
@@ -62,6 +64,18 @@ def erase_host(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
             host.erase_disk(node.name)
     yield
     deployment.start_host(host_name)
+
+
+def isolate_site(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
+    return sites.isolate_site(deployment, deployment.config.get_host_site(host_name))
+
+
+@contextmanager
+def erase_site(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
+    with ExitStack() as stack:
+        for name in sites.list_site_hosts(deployment, deployment.config.get_host_site(host_name)):
+            stack.enter_context(erase_host(deployment, name))
+        yield
 
 
 @contextmanager
@@ -139,6 +153,8 @@ MINORITY_FAULTS: dict[str, Injector] = {
     "fast_clock": partial(shift_clock, error_seconds=86_400.0),
     "slow_clock": partial(shift_clock, error_seconds=-86_400.0),
 }
+# In a cluster with sites, each replaces the fault of one host with the same verb.
+SITE_FAULTS: dict[str, Injector] = {"isolate_site": isolate_site, "erase_site": erase_site}
 MAJORITY_FAULTS: dict[str, Injector] = {"isolate_all_hosts": isolate_all_hosts, "kill_all_hosts": kill_all_hosts}
 # Each slows a second host during the named fault, which costs a majority nothing, so that the campaign gets no longer.
 SLOW_FAULTS: dict[str, tuple[str, Injector]] = {
@@ -146,3 +162,13 @@ SLOW_FAULTS: dict[str, tuple[str, Injector]] = {
     "slow_clock": ("disk", slow_down_disk),
 }
 SLOW_HOST_OUTCOMES = frozenset({"named by health", "etcd led elsewhere", "grids led elsewhere"})
+
+
+def select_faults(has_sites: bool) -> dict[str, Injector]:
+    injectors = {}
+    for name, inject_fault in (MINORITY_FAULTS | MAJORITY_FAULTS).items():
+        site_name = name.replace("_host", "_site")
+        injectors |= (
+            {site_name: SITE_FAULTS[site_name]} if has_sites and site_name in SITE_FAULTS else {name: inject_fault}
+        )
+    return injectors

@@ -10,7 +10,7 @@ from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
 from testbed.cluster import transfer_etcd_leadership, wait_until
 from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
-from testbed.sites import SITES, WITNESS_NAME, isolate_site, list_site_urls, start_sites
+from testbed.sites import SITES, WITNESS_NAME, count_witness_blobs, isolate_site, list_site_urls, start_sites
 from testbed.solving_cluster import get_leader, suspend_nodes, wait_until_replicated
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
@@ -34,12 +34,6 @@ def connect(deployment, site):
 
 def read_files(result):
     return {name: result.read_file(name) for name in result.info.files}
-
-
-def count_witness_blobs(deployment):
-    (node,) = [node for node in deployment.config.get_nodes(Role.STORAGE) if node.host == WITNESS_NAME]
-    status = deployment.run(lambda context: context.get_node_statuses([node], timeout=60))[node.name]
-    return status.details["blob_count"]
 
 
 def test_site_is_changed_while_serving_and_health_names_the_risk(deployment):

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from tdopf.cluster.config import layout
+from tdopf.cluster.config.sites import assign_sites
 from tdopf.cluster.runtime.slow_host_votes import GET_SLOW_HOST_VOTES, read_slow_hosts
 from tdopf.cluster.runtime.slow_hosts import HOLD_SECONDS, MAX_SAMPLE_COUNT, Cause
 from tdopf.cluster.supervisor.disk_sampler import list_new_fsyncs
@@ -32,10 +33,10 @@ class SimulatedHost:
 
 
 class SimulatedHosts:
-    def __init__(self, names="abc"):
+    def __init__(self, names="abc", witness_name=None):
         self.loop, self.tasks = asyncio.get_running_loop(), BackgroundTasks()
         hosts = [layout.parse_host(f"{name}=host-{name}") for name in names]
-        self.config = layout.plan_deployment(hosts, 1, gateway_port=7380)
+        self.config = layout.plan_deployment(assign_sites(hosts, {}, witness_name), 1, gateway_port=7380)
         self.hosts = {name: SimulatedHost() for name in names}
         self.slow_paths, self.echo_count = {}, 0
         self.observers = {name: HostObserver(self.create_context(name), name) for name in names}
@@ -106,6 +107,15 @@ async def test_slow_host_is_named_once_and_cleared_once(resource, attribute, val
     cluster.hosts["a"] = SimulatedHost()
     (_, (seconds, verdict)) = await cluster.record_verdicts(60, is_urgent)
     assert verdict == set() and HOLD_SECONDS / 2 < seconds < 2 * HOLD_SECONDS
+
+
+@pytest.mark.parametrize(("resource", "attribute", "value"), FAULTS)
+@simulate
+async def test_witness_is_named_only_for_its_disk(resource, attribute, value):
+    cluster = SimulatedHosts(witness_name="c")
+    setattr(cluster.hosts["c"], attribute, value)
+    expected = [{("c", "disk")}] if resource == "disk" else []
+    assert [verdict for _, verdict in await cluster.record_verdicts(90)] == expected
 
 
 @pytest.mark.parametrize(("resource", "attribute", "value"), FAULTS)
