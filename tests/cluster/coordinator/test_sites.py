@@ -33,7 +33,7 @@ def connect(deployment, site):
 
 
 def read_files(result):
-    return {name: result.read_file(name) for name in result.info.files}
+    return {name: result.read_file(name) for name in result.info.file_sizes}
 
 
 def test_site_is_changed_while_serving_and_health_names_the_risk(deployment):
@@ -80,7 +80,7 @@ def test_no_result_or_warm_start_is_lost_when_each_site_fails_in_turn(deployment
         first_fault.callback(lambda: [deployment.get_host(name).kill_all() for name in SITES[second_site]])
 
     with connect(deployment, first_site) as client:
-        assert client.get_latest(GRID).forecast_time == results[2].info.forecast_time
+        assert client.get_latest(GRID).forecast_time == results[2].info.case.forecast_time
         assert [read_files(client.get_result(GRID, format_interval(index))) for index in range(3)] == expected_files
         assert publish_forecast(client, GRID, 3).info.counters["cold_feeders"] == 0
 
