@@ -1,0 +1,66 @@
+"""Secured solves with feeders: their relief, and their state when a pass fails or a worker is lost."""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from tdopf.model.forecast import create_empty_forecast
+from tdopf.model.security import SecurityPolicy
+from tdopf.results.screening import SerialScreeningPool
+from tdopf.results.security import CaseScreening
+from tdopf.solver.interface import FeederStateLostError
+from tdopf.solver.options import DEFAULT_OPTIONS, SecurityOptions, SolverOptions
+from tests.support.solved_grid import copy_small_grid
+from tests.support.solving import RecordingPool
+
+# Bus 10 has no generator. After the outage of one of its two branches, its load overloads the other.
+POLICY = SecurityPolicy(is_generator_selected=np.zeros(2, bool), rating_scale=0.5)
+LATE_PASSES = SecurityOptions(coarse_pass_limit=0)
+
+
+@pytest.fixture(scope="module")
+def grid():
+    """Every DER's offer is above the plain prices, and below the price of an overload."""
+    grid = copy_small_grid()
+    conditions = [each.conditions for each in grid.feeders]
+    conditions = [replace(each, der_cost_per_mwh=np.full_like(each.der_cost_per_mwh, 300.0)) for each in conditions]
+    feeders = [replace(feeder, conditions=own) for feeder, own in zip(grid.feeders, conditions, strict=True)]
+    return replace(grid, feeders=tuple(feeders))
+
+
+def solve_grid(grid, intercept=lambda index, replies: None, options=DEFAULT_OPTIONS):
+    pool = RecordingPool(grid, intercept, options)
+    task = CaseScreening(grid.header, create_empty_forecast(grid.header), POLICY, SerialScreeningPool())
+    return pool.solve_grid(security=task), pool
+
+
+def test_ders_relieve_an_overload_through_the_bus_price(grid):
+    plain, secured = RecordingPool(grid).solve_grid().solution, solve_grid(grid)[0].solution
+    is_behind = np.array(grid.header.feeder_bus_numbers) == 10
+    assert plain.price_per_mwh[3] < 300 < secured.price_per_mwh[3]
+    assert secured.boundary_p_mw[is_behind].sum() < plain.boundary_p_mw[is_behind].sum() - 0.01
+
+
+@pytest.mark.parametrize("security", [SecurityOptions(), LATE_PASSES], ids=["early passes", "late passes"])
+def test_lost_feeder_state_gives_the_same_result(grid, security):
+    def lose_state(lost_index, index, _):
+        if index == lost_index:
+            raise FeederStateLostError
+
+    options = SolverOptions(security=security)
+    expected, pool = solve_grid(grid, options=options)
+    for lost_index in (len(pool.exchanges) // 2, len(pool.exchanges) - 1):
+        result = solve_grid(grid, partial(lose_state, lost_index), options)[0]
+        assert any(":state_lost:" in entry for entry in result.statistics.solve_path)
+        assert result.warm_start == expected.warm_start
+
+
+def test_feeders_return_to_the_published_solution_after_a_failed_pass(grid):
+    result, pool = solve_grid(grid, options=SolverOptions(security=replace(LATE_PASSES, iteration_limit=2)))
+    expected, expected_pool = solve_grid(grid, options=SolverOptions(security=replace(LATE_PASSES, final_pass_limit=0)))
+    assert result.statistics.solve_path[-1].startswith("secured:failed")
+    np.testing.assert_array_equal(result.solution.boundary_p_mw, expected.solution.boundary_p_mw)
+    for own, other in zip(pool.solvers, expected_pool.solvers, strict=True):
+        np.testing.assert_allclose(own.get_warm_start(), other.get_warm_start(), rtol=1e-9)
