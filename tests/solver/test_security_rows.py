@@ -103,6 +103,20 @@ def test_no_excess_is_unpriced(variant, options):
     assert not any(":failed:" in entry for entry in result.statistics.solve_path)
 
 
+def test_damping_is_no_part_of_the_objective():
+    options = SecurityOptions(exact_bus_limit=0, undamped_pass_count=0, coarse_pass_limit=1, final_pass_limit=0)
+    network, results = create_network(), []
+    for damping in (1e-6, 10.0):
+        result = solve_secured(
+            network, POLICY, options=SolverOptions(security=replace(options, first_damping=damping))
+        )[0]
+        costs = network.generators.cost_polynomial * result.solution.generator_p_mw[:, None] ** np.arange(3)
+        assert result.statistics.objective == pytest.approx(costs.sum(), rel=1e-9)
+        results.append(result.solution.generator_q_mvar)
+    free, damped = (abs(q_mvar - solve_transmission(network).solution.generator_q_mvar).max() for q_mvar in results)
+    assert damped < free
+
+
 def test_secure_network_has_the_plain_optimum_after_two_screenings():
     network = create_network()
     result, screening_count = solve_secured(network, SecurityPolicy(rating_scale=10.0, voltage_margin_pu=0.2))

@@ -22,6 +22,7 @@ from tdopf.solver.master.security_pairs import (
     assess_pairs,
     choose_exact_pairs,
     collect_pairs,
+    compute_backoff,
     select_row_pairs,
     split_pairs,
 )
@@ -35,6 +36,7 @@ from tdopf.solver.transmission.constraints.security import SecurityModel
 from tdopf.solver.transmission.outage_rows import NO_ROWS, decode_voltage_monitors
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 from tdopf.solver.transmission.report import build_solution
+from tdopf.solver.transmission.secondary_costs import Damping
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 SCREENING, SECURED = "screening", "secured"
@@ -63,7 +65,7 @@ class SecurityPasses:
 
     def begin_run(self) -> None:
         self._coarse_count = self._options.coarse_pass_limit
-        self._reserve, self._has_corrected_rows = self._carried.reserve, False
+        self._reserve, self._correction_count = self._carried.reserve, 0
 
     def choose_largest_weight(self, problem: MasterProblem) -> float:
         """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
@@ -120,12 +122,22 @@ class SecurityPasses:
         tolerated_gap = _compute_tolerated_gap(iterate)
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
+    def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
+        """Reactive power is almost free, so a pass can move it far beyond the range in which inexact rows hold."""
+        options, problem = self._options, iterate.problem
+        level = self._correction_count - options.undamped_pass_count
+        if level < 0 or problem.bus_count <= options.exact_bus_limit:
+            return None
+        weight = min(options.first_damping * options.damping_growth**level, options.largest_damping)
+        generation = iterate.master.generation
+        return Damping(np.tile([0.0, weight * problem.network.base_mva**2, 0.0], len(generation)), generation.flatten())
+
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
         """In a large network, a row first gets a correction of its offset, which usually suffices."""
         options, problem = self._options, iterate.problem
         if problem.bus_count <= options.exact_bus_limit:
             return np.ones(len(pairs.outage), np.bool_)
-        pairs = pairs._replace(error=pairs.error * (pairs.is_exact | self._has_corrected_rows))
+        pairs = pairs._replace(error=pairs.error * (pairs.is_exact | (self._correction_count > 0)))
         price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
         count_limit = options.exact_work_limit // problem.bus_count
         return choose_exact_pairs(pairs, price, _compute_tolerated_gap(iterate), count_limit, options)
@@ -133,7 +145,7 @@ class SecurityPasses:
     def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, bool, float]:
         """A smaller value is better."""
         assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
-        cost = iterate.compute_objective() + assessment.hidden_penalty
+        cost = iterate.compute_objective() - iterate.point.damping_cost + assessment.hidden_penalty
         return is_unprotected, assessment.unpriced_excess > OVERLOAD_THRESHOLD, cost
 
     def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening) -> Outcome:
@@ -147,12 +159,15 @@ class SecurityPasses:
     def _apply_screening(self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float) -> None:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
+        damping = self._choose_damping(iterate)
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
         rows = fit_rows(iterate.point, screening.point, pairs, self._choose_exact_pairs(iterate, pairs), options)
-        self._has_corrected_rows |= bool(len(screening.state.outage))
+        if damping:
+            rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
+        self._correction_count += bool(len(screening.state.outage))
         if (previous := iterate.problem.security) and len(previous.rows):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
-        security = SecurityModel(self._task.policy, rows, self._reserve.is_needed)
+        security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping)
         error = screening.assessment.largest_error_pu
         barrier = float(np.clip(options.barrier_per_error * error, smallest_barrier, options.largest_barrier))
         _continue_with_rows(iterate, security, barrier)

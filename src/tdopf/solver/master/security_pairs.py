@@ -1,5 +1,6 @@
 """What a screening shows about the master's rows, and which rows follow it, as pure functions."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -80,7 +81,10 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     """Return the candidates of ``findings``, and the pair of each row whose monitor is still energised."""
     terminal_count = 2 * len(network.branches.from_index)
     flows = FlowTable.concatenate_rows([findings.watched_flows, findings.flows])
-    voltages = VoltageTable.concatenate_rows([findings.watched_voltages, findings.voltages])
+    watched, buses = findings.watched_voltages, network.buses  # It has the nearer limit, and a row may have the other.
+    other_limit_pu = np.where(watched.is_upper, buses.voltage_min_pu[watched.bus], buses.voltage_max_pu[watched.bus])
+    other_side = replace(watched, limit_pu=other_limit_pu, is_upper=~watched.is_upper)
+    voltages = VoltageTable.concatenate_rows([watched, findings.voltages, other_side])
     voltage = np.array([voltages.voltage_pu, voltages.limit_pu])
     voltage = np.where(voltages.is_upper, voltage, VOLTAGE_MIRROR_PU - voltage)
     is_kept = np.isin(state.outage, findings.outages.outage[~findings.outages.is_converged]) & ~state.is_cut
@@ -127,13 +131,16 @@ def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray, error_
 
 
 def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions) -> Pairs:
-    """Return the pairs that are rows from now on: those that bind, the worst, and present rows that are still near."""
+    """Return the pairs that are rows from now on: those that bind, the worst, and the nearest other rows."""
     (first, owner), is_flow = pairs.label_elements(), pairs.monitor < terminal_count
     distance = (pairs.excess[first].clip(0.0)[owner] - pairs.excess) / pairs.scale
     distance /= np.where(is_flow, options.candidate_flow_distance, options.candidate_voltage_distance_pu)
     is_binding, rank = pairs.price_share >= BINDING_SHARE, np.arange(len(owner)) - first[owner]
     is_candidate = (rank < options.new_row_count) & (distance < 1)
-    is_selected = is_binding | is_candidate | pairs.has_row & ((distance < 2) | ~pairs.is_solved)
+    is_selected = is_binding | is_candidate | pairs.has_row & ~pairs.is_solved
+    # A row is often far from its limit only because a pass has overshot, and the next one would return to it.
+    spare = np.flatnonzero(pairs.has_row & ~is_selected)
+    is_selected[spare[np.argsort(distance[spare])[: int(options.spare_row_ratio * is_selected.sum()) + 1]]] = True
     order = np.lexsort((rank, ~is_binding & (rank > 0), ~is_selected, owner))
     return pairs.select_pairs(order[is_selected[order] & (rank < options.element_row_limit)])
 
@@ -141,14 +148,23 @@ def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions
 def choose_exact_pairs(
     pairs: Pairs, excess_price: FloatArray, tolerated_gap: float, count_limit: int, options: SecurityOptions
 ) -> BoolArray:
-    """Mark the binding pairs that are exact already, and then those whose errors prevent the end of the passes."""
+    """Mark the pairs that are exact already, and those whose errors prevent the end of the passes."""
     severity = pairs.price_share * pairs.error * excess_price / (options.significant_error_share * tolerated_gap)
     is_violated = (pairs.excess > 0) & (pairs.price_share < PRICED_SHARE)
     severity = np.maximum(severity, is_violated * pairs.error / (pairs.scale * options.unpriced_tolerance))
-    severity[pairs.is_exact & (pairs.price_share > options.cut_share)] += 1
+    severity[pairs.is_exact] += 1
     is_exact = np.zeros(len(severity), np.bool_)
     is_exact[np.argsort(-severity, kind="stable")[:count_limit]] = True
     return is_exact & (severity >= 1)
+
+
+def compute_backoff(pairs: Pairs, options: SecurityOptions) -> FloatArray:
+    """Return by how much to lower the limit of each pair that is exceeded although it has a row and no price."""
+    owner = pairs.label_elements()[1]
+    is_unpriced = (np.bincount(owner, pairs.price_share) < PRICED_SHARE)[owner] & pairs.has_row
+    return (
+        options.backoff_gain * pairs.excess * (is_unpriced & (pairs.excess > options.unpriced_tolerance * pairs.scale))
+    )
 
 
 def compute_limit_slopes(network: TransmissionNetwork, pairs: Pairs) -> FloatArray:

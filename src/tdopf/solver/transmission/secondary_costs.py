@@ -1,9 +1,22 @@
 """The generators' secondary costs as a quadratic function of the master's variables."""
 
+from copy import copy
+from typing import NamedTuple, Self
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork
+
+
+class Damping(NamedTuple):
+    """A proximal term of the same form, which is no part of the objective. It vanishes as the passes converge."""
+
+    curvature: FloatArray
+    center: FloatArray
+
+    def compute_cost(self, x: FloatArray) -> float:
+        return float(self.curvature @ (x - self.center) ** 2) / 2
 
 
 class SecondaryCosts:
@@ -22,6 +35,17 @@ class SecondaryCosts:
         self.curvature[generators].reshape(-1, 3)[:, :2] = 2 * weight * network.base_mva**2
         self._center[generators].reshape(-1, 3)[:, :2] = center / network.base_mva
         self._constant = float((costs.reference_weight * movement_share * distance**2).sum())
+
+    def add_damping(self, damping: Damping) -> Self:
+        total = copy(self)
+        total.curvature = self.curvature + damping.curvature
+        share = np.divide(
+            damping.curvature, total.curvature, out=np.zeros_like(self._center), where=total.curvature > 0
+        )
+        distance = damping.center - self._center
+        total._center = self._center + share * distance
+        total._constant += float((self.curvature * share) @ distance**2) / 2
+        return total
 
     def evaluate_cost(self, x: FloatArray) -> tuple[float, FloatArray]:
         """Return the cost and its gradient."""

@@ -9,12 +9,14 @@ from tdopf.solver.transmission.constraints.outages import build_outage_limits
 from tdopf.solver.transmission.constraints.reactive_reserve import build_reactive_reserve
 from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.outage_rows import OutageRows
+from tdopf.solver.transmission.secondary_costs import Damping
 
 
 class SecurityModel(NamedTuple):
     policy: SecurityPolicy
     rows: OutageRows
     has_reactive_reserve: bool
+    damping: Damping | None = None
 
 
 def add_security_families(
