@@ -45,6 +45,15 @@ Two further causes were found. The comparison with holding all devices undid the
 
 Standalone solves shared the scratch memory of the command that started them. Every product path restored it, but any new caller could corrupt it, so they have their own buffer.
 
+## An independent test
+
+| Find | Cause | Change |
+|---|---|---|
+| Cold solves with ample generation were `infeasible`, or shed load | A failed run's transient prices proposed a supply voltage that the network cannot give | A verdict rests only on supply voltages from a converged iterate, or on those that a feasible point has reached. A converged run corrects a proposal |
+| A reactive shortage deepened an excess, and the release check refused the result | Only prices of P counted | The lowest price of Q at the generators counts too |
+| 7.4 MW were shed beside a spare unit at 400 $/MWh | Ten times the marginal offer counted as a shortage | Only a price above every offer does. Below that, the stage `excesses_bounded` tries the bounds |
+| A verdict stated 0.5 of 5.7 MW | The diagnosis let a small feeder take the deficit | Every feeder's violation has the slope of one of 50 MVA. A certain deficit is searched again with the bounds |
+
 ## Measurements
 
 Each is one run on a busy machine.
@@ -59,5 +68,6 @@ Each is one run on a busy machine.
 ## Open
 
 - A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1031 and 1093, with 14-282 kW.
+- An unavoidable overvoltage of any size limits its bus's supply voltage to 1 pu, and the fraction also scales negative loads. `tests/solver/test_known_shortages.py` has the inputs.
 - A shortage two or more branches away can still buy an unavoidable excess.
 - A feeder that meets a limit only above 1 pu is protected only down to its excess at the supply voltage.

@@ -1,4 +1,4 @@
-"""Open defects of a feeder's shedding, and of the bounds of its unavoidable excesses."""
+"""Two-bus inputs that have broken a feeder's shedding, or the bounds of its unavoidable excesses."""
 
 from contextlib import suppress
 
@@ -8,7 +8,6 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.element_index import index_grid
-from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import InfeasibleError
 from testbed.grids import write_grid_directory
 from testbed.stressed_feeders import EMERGENCY_LIMITS
@@ -68,7 +67,6 @@ def get_lowest_voltage(files):
     return min((row["value"] for row in read_rows(files) if row["limit"] == "voltage_min"), default=1.0)
 
 
-@mark_known_failure("a bus without a shortage gets a supply voltage", InfeasibleError)
 def test_cold_solve_with_spare_generation_is_published(tmp_path):
     """The load is about 65 MW of 260 MW. A warm solve publishes it, and so does a cold one with 20 MW more."""
     grid = create_grid(tmp_path, [WEAK, LARGE], CHEAP_REMOTE_UNIT | {"rating_mva": 40}, has_shortage=False)
@@ -76,21 +74,18 @@ def test_cold_solve_with_spare_generation_is_published(tmp_path):
         solve_cold(grid, load_mw)
 
 
-@mark_known_failure("a bus without a shortage gets a supply voltage")
 def test_cold_solve_with_spare_generation_sheds_no_load(tmp_path):
     grid = create_grid(tmp_path, [WEAK, LARGE], CHEAP_REMOTE_UNIT | {"rating_mva": 40})
     for load_mw in (37, 38, 39, 40, 42, 44):
         assert not read_rows(solve_cold(grid, load_mw), "shedding.parquet")
 
 
-@mark_known_failure("a reactive shortage bounds no excess, which the release check then refuses", VerificationError)
 def test_reactive_shortage_is_published_with_shed_load(tmp_path):
     grid = create_grid(tmp_path, [SMALL_WEAK, LARGE, LARGE], REACTIVE_SHORTAGE)
     for load_mvar in (9, 10, 11):
         assert read_rows(solve_cold(grid, 20, load_mvar), "shedding.parquet")
 
 
-@mark_known_failure("a reactive shortage bounds no excess")
 def test_reactive_shortage_does_not_deepen_an_undervoltage(tmp_path):
     grid = create_grid(tmp_path, [SMALL_WEAK, LARGE, LARGE], REACTIVE_SHORTAGE, has_shortage=False)
     for load_mvar in (7, 7.5):
@@ -98,7 +93,6 @@ def test_reactive_shortage_does_not_deepen_an_undervoltage(tmp_path):
             assert get_lowest_voltage(solve_cold(grid, 20, load_mvar)) > SMALL_WEAK_LOWEST_PU
 
 
-@mark_known_failure("congestion at the price of an ordinary offer bounds no excess")
 def test_congestion_beside_a_spare_unit_does_not_deepen_an_undervoltage(tmp_path):
     network = {"remote_mw": 200, "local_mw": 60, "local_offer": 280, "rating_mva": 150}
     grid = create_grid(tmp_path, [SMALL_WEAK, *[LARGE] * 6], network)
@@ -116,7 +110,6 @@ def test_small_overvoltage_feeder_does_not_let_a_shortage_take_its_neighbour_bey
         assert get_lowest_voltage(solve_cold(grid, load_mw)) > EMERGENCY_LIMITS["voltage_min_pu"] - 0.005
 
 
-@mark_known_failure("the supply voltages of adjacent buses conflict")
 def test_undervoltage_and_overvoltage_at_adjacent_buses_shed_no_load_beside_a_spare_unit(tmp_path):
     network = {"remote_mw": 60, "local_mw": 50, "local_offer": 400}
     feeders = [format_feeder(15_000, 1.5), format_feeder(15_000, 0.1, "Edit Transformer.head wdg=2 tap=1.11")]
@@ -134,7 +127,6 @@ def test_negative_load_of_a_feeder_is_not_shed(tmp_path):
     assert row["p_mw"] == pytest.approx(1, rel=0.02)
 
 
-@mark_known_failure("the diagnosis leaves a part of the deficit in the feeder's excess")
 def test_deficit_at_the_emergency_limit_of_a_small_feeder_is_what_must_be_shed(tmp_path):
     """The largest feasible load is 74.3 MW."""
     network = {"remote_mw": 200, "resistance_pu": 0.08}

@@ -99,7 +99,8 @@ def test_congestion_does_not_deepen_an_undervoltage_upstream_of_it(tmp_path):
 
 
 def test_release_check_refuses_an_undervoltage_that_a_shortage_has_deepened(tmp_path, monkeypatch):
-    monkeypatch.setattr(supply_voltages, "_find_bounded_feeders", lambda iterate: np.zeros(len(iterate.replies), bool))
+    for name in ("find_short_buses", "find_buses_at_shedding_price"):
+        monkeypatch.setattr(supply_voltages, name, lambda iterate, *_: np.zeros(iterate.problem.bus_count, bool))
     large = {"commands": "Edit Load.town kw=20000 kvar=3333", "ohms": 0.01}
     feeders = {"weak": {"commands": "Edit Load.town kw=50 kvar=8.333", "ohms": 500}, "large": large}
     with (

@@ -36,7 +36,7 @@ _UNLIMITED = (0.0, 100.0, 1e3)  # For a feeder without a power flow at the nomin
 _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accurately.
 # As an undervoltage deepens, currents peak where loads become impedances. A lower bound traps a run beyond that peak.
 _UNDERVOLTAGE_CURRENT_FACTOR = 1.25
-_SMALLEST_PENALIZED_MVA = 5.0  # In a diagnosis, a smaller feeder's violations have the slope of this size.
+_SMALLEST_PENALIZED_MVA = 50.0  # In a diagnosis, a smaller feeder's violations have the slope of this size.
 _LOWEST_BUS_VOLTAGE_PU = 0.75  # A bus's own minimum may be 0.
 
 
@@ -175,12 +175,11 @@ class EmergencyBounds:
             self._constrained[allowance] = formulation, conditions
         return self._constrained[allowance]
 
-    def stiffen_penalty(self, allowance: Allowance, problem: Problem) -> Problem:
+    def stiffen_penalty(self, problem: Problem) -> Problem:
         """Return the diagnosis's ``problem`` with a penalty that the draws of larger neighbours cannot outweigh."""
         options = problem.options.copy()
         options["largest_limit_multiplier"] *= max(_SMALLEST_PENALIZED_MVA / self._formulation.size_mva, 1.0)
-        if allowance.reference_voltage and self.exceeded_kinds.any():
-            options["gross_violation"] = np.inf
+        options["gross_violation"] = np.inf
         return problem._replace(options=options)
 
     def revise_allowance(

@@ -3,10 +3,12 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.model.arrays import FloatArray
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import ConvergenceError, Operation
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
@@ -15,14 +17,20 @@ from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.recovery import has_new_negative_prices
+from tdopf.solver.master.search_budget import count_remaining_iterations, has_search_budget
 from tdopf.solver.master.shortage import continue_with_shortage, exceeds_shortage_prices, has_shortage_prices
-from tdopf.solver.master.supply_voltages import bound_deepened_excesses, propose_supply_voltages, revoke_shortage_terms
+from tdopf.solver.master.supply_voltages import (
+    bound_deepened_excesses,
+    bound_excesses_at_high_offers,
+    propose_supply_voltages,
+    revoke_shortage_terms,
+)
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.protocol import DevicePolicy
+from tdopf.solver.protocol import DevicePolicy, Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.start import mirror_dispatch
 
-SECOND_START, _WITHOUT_SHEDDING = "second_start", "without_shedding"
+SECOND_START = "second_start"
 
 
 class Run(NamedTuple):
@@ -64,23 +72,69 @@ def compare_without_shedding(iterate: CoupledIterate, run: Run, *, is_warm: bool
     """
     if (terms := revoke_shortage_terms(iterate)) is None:
         return
-    first, (iterate.supply_voltages, has_shortage) = iterate.save_solution(), terms
-    if not has_shortage:
-        iterate.full_problem = iterate.full_problem.forbid_shortage()
-    options = replace(run.options, iteration_limit=run.options.search_iteration_limit, restoration_limit=0)
-    with suppress(ConvergenceError):
-        if is_warm:
+    supply_voltages, has_shortage = terms
+    is_cold = not is_warm and count_remaining_iterations(iterate) > iterate.iteration_count
+
+    def start_run() -> None:
+        if not has_shortage:
+            iterate.full_problem = iterate.full_problem.forbid_shortage()
+        if is_cold:  # With larger costs, the price of a first excess looks like a sign of infeasibility.
+            weights = ObjectiveWeights(run.options.scarcity_cost_weight)
+            iterate.start(run.options.cold_barrier, None, weights, run.device_policies, None, Operation.RESTART)
+        else:
             continue_with_shortage(iterate, None, run.device_policies, Operation.RESTART)
-        else:  # With larger costs, the price of a first excess looks like a sign of infeasibility.
-            weights = ObjectiveWeights(options.scarcity_cost_weight)
-            iterate.start(options.cold_barrier, None, weights, run.device_policies, None, Operation.RESTART)
-        follow_central_path(iterate, options, run.observe, InfeasibilityMonitor(options), revise=run.revise)
+
+    def is_better(first: CoupledIterate) -> bool:
         loss = iterate.compute_objective() - first.compute_objective()
-        if loss < options.dual_tolerance * abs(first.compute_objective()) and not bound_deepened_excesses(iterate):
-            iterate.path.record_stage(_WITHOUT_SHEDDING, Outcome.CONVERGED)
+        return loss < run.options.dual_tolerance * abs(first.compute_objective()) and not bound_deepened_excesses(
+            iterate
+        )
+
+    _compare_supply_voltages(iterate, run, "without_shedding", supply_voltages, start_run, is_better)
+
+
+def compare_with_bounds(iterate: CoupledIterate, run: Run) -> None:
+    """If an expensive redispatch has deepened an excess, try bounding it.
+
+    Shedding may then cost no more than the deeper excess had saved; otherwise the supply voltage is out of reach.
+    """
+    if (supply_voltages := bound_excesses_at_high_offers(iterate)) is None:
+        return
+
+    rise = np.where(supply_voltages > 0, supply_voltages - iterate.replies[:, Reply.ANCHOR_V], 0.0)
+    scaled_saving = -(rise * iterate.replies[:, Reply.SLOPE_P]) @ iterate.replies[:, Reply.GRADIENT_P]
+    saving = max(float(scaled_saving) / (iterate.cost_scale * iterate.problem.network.base_mva), 0.0)
+
+    def is_affordable(first: CoupledIterate) -> bool:
+        tolerance = run.options.dual_tolerance * abs(first.compute_objective())
+        return bool(iterate.compute_penalty() <= first.compute_penalty() + saving + tolerance)
+
+    start_run = partial(continue_with_shortage, iterate, run.shortage, run.device_policies, Operation.RESTART)
+    _compare_supply_voltages(iterate, run, "excesses_bounded", supply_voltages, start_run, is_affordable)
+
+
+def _compare_supply_voltages(
+    iterate: CoupledIterate,
+    run: Run,
+    stage: str,
+    supply_voltages: FloatArray,
+    start_run: Callable[[], None],
+    is_accepted: Callable[[CoupledIterate], bool],
+) -> None:
+    """Make a run with ``supply_voltages``, and return to the first solution unless ``is_accepted`` of that."""
+    if not has_search_budget(iterate, run.options.stall_limit):
+        return
+    first, iterate.supply_voltages = iterate.save_solution(), supply_voltages
+    iteration_limit = min(run.options.search_iteration_limit, count_remaining_iterations(iterate))
+    options = replace(run.options, iteration_limit=iteration_limit)
+    with suppress(ConvergenceError):
+        start_run()
+        follow_central_path(iterate, options, run.observe, InfeasibilityMonitor(options), revise=run.revise)
+        if is_accepted(first):
+            iterate.path.record_stage(stage, Outcome.CONVERGED)
             return
     iterate.restore_solution(first)
-    iterate.path.record_stage(_WITHOUT_SHEDDING, Outcome.REJECTED)
+    iterate.path.record_stage(stage, Outcome.REJECTED)
 
 
 def needs_second_start(iterate: CoupledIterate, warm: MasterIterate | None) -> bool:

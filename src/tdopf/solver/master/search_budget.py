@@ -9,14 +9,14 @@ from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.options import SolverOptions
 
 
-def _count_remaining_iterations(iterate: CoupledIterate) -> int:
+def count_remaining_iterations(iterate: CoupledIterate) -> int:
     """Return what ``search_work_limit`` leaves after every iteration of the solve so far."""
     return max(iterate.options.search_work_limit // max(len(iterate.replies), 1) - iterate.iteration_count, 0)
 
 
 def has_search_budget(iterate: CoupledIterate, iteration_count: int = 1) -> bool:
     """Return whether ``iteration_count`` iterations remain. If not, the result is marked as cut short."""
-    has_budget = _count_remaining_iterations(iterate) >= iteration_count
+    has_budget = count_remaining_iterations(iterate) >= iteration_count
     iterate.path.is_cut_short |= not has_budget
     return has_budget
 
@@ -28,9 +28,9 @@ def follow_within_budget(
     monitor: InfeasibilityMonitor | None = None,
 ) -> None:
     """Like ``follow_central_path``, but the run fails when the budget is spent, which marks the result."""
-    options = replace(options, iteration_limit=min(options.iteration_limit, _count_remaining_iterations(iterate)))
+    options = replace(options, iteration_limit=min(options.iteration_limit, count_remaining_iterations(iterate)))
     try:
         follow_central_path(iterate, options, observe, monitor)
     except ConvergenceError:
-        iterate.path.is_cut_short |= not _count_remaining_iterations(iterate)
+        iterate.path.is_cut_short |= not count_remaining_iterations(iterate)
         raise

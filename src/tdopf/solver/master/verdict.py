@@ -22,7 +22,11 @@ from tdopf.solver.master.diagnosis import (
 from tdopf.solver.master.failure import Failure
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.shortage import has_surplus_prices
-from tdopf.solver.master.supply_voltages import propose_supply_voltages
+from tdopf.solver.master.supply_voltages import (
+    bound_deepened_excesses,
+    has_unavoidable_excesses,
+    propose_supply_voltages,
+)
 from tdopf.solver.master.tolerance_gap import is_marginal_violation, is_violation_within_mismatch, tighten_diagnosis
 from tdopf.solver.transmission.power_base import STANDARD_BASE_MVA, convert_to_base
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
@@ -57,13 +61,17 @@ class Diagnosis:
         iterate, self.dispatch = self._iterate, failure.mirrored_dispatch
         if not has_surplus_prices(iterate):
             iterate.permit_shortage(self._shortage)
+        confirmed = iterate.supply_voltages * iterate.is_supply_confirmed
         propose_supply_voltages(iterate)
+        proposed, iterate.supply_voltages = iterate.supply_voltages, confirmed
         has_new_bounds = not np.array_equal(iterate.supply_voltages, self._supply_voltages)
         if not self._is_started or (has_new_bounds and self.feasible_point):
             self.feasible_point = None
             self._is_started, self._first_dispatch = True, self.dispatch
             self._failing_names = list(compress(iterate.attachment.feeder_names, failure.is_failing))
             self._execute_search(self._diagnose_failure)
+            if self.feasible_point and (proposed != confirmed).any():
+                self._execute_search(partial(self._diagnose_with_bounds, self.feasible_point, proposed))
             self._supply_voltages = iterate.supply_voltages
 
     def build_error(self, last_error: ConvergenceError, *, has_devices: bool) -> SolveError:
@@ -97,9 +105,37 @@ class Diagnosis:
                 if not diagnose_case(iterate, self._observe, self.dispatch):
                     return self._record_feasible_point(iterate)
             iterate.permit_shortage(self._shortage)
-        if verdict := diagnose_case(iterate, self._observe, self.dispatch):
-            return self._record_verdict(iterate, verdict)
-        return self._record_feasible_point(iterate)
+        if not (verdict := diagnose_case(iterate, self._observe, self.dispatch)):
+            return self._record_feasible_point(iterate)
+        self._record_verdict(iterate, verdict)
+        # The deficit is certain. Its amount is that which deepens no excess.
+        if (
+            self.verdict
+            and bound_deepened_excesses(iterate)
+            and (verdict := diagnose_case(iterate, self._observe, self.dispatch))
+        ):
+            self._record_verdict(iterate, verdict)
+        return None
+
+    def _diagnose_with_bounds(self, point: MasterPoint, proposed: FloatArray) -> None:
+        """Test whether ``point`` is feasible only because the feeders' controls deepen their excesses.
+
+        The ``proposed`` supply voltages may be out of reach, so they only set the amount of a certain deficit.
+        """
+        iterate, confirmed = self._iterate, self._iterate.supply_voltages
+        if not (has_unavoidable_excesses(iterate) & (proposed != confirmed)).any():
+            return
+        reached = np.minimum(proposed, point.iterate.voltage[iterate.attachment.bus_index])
+        try:
+            for iterate.supply_voltages in (np.maximum(reached, confirmed), proposed):
+                if not (verdict := diagnose_case(iterate, self._observe, self.dispatch)):
+                    return
+                self._record_verdict(iterate, verdict)
+        finally:
+            if self.verdict:
+                self.feasible_point = None
+            else:
+                iterate.supply_voltages = confirmed
 
     def _repeat_diagnosis(self) -> None:
         """Search on ``STANDARD_BASE_MVA``, since another base weights the causes differently, or stalls the search."""
