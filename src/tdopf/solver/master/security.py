@@ -92,14 +92,21 @@ class SecurityPasses:
         options = replace(run.options, iteration_limit=self._options.iteration_limit)
         run = run._replace(options=options, revise=None, start_operation=Operation.RESTART)
         best: tuple[CoupledIterate, _Screening] | None = None
-        for remaining_count in reversed(range(self._options.final_pass_limit + 1)):
+        is_cheap = _measure_work(iterate) <= self._options.gap_work
+        pass_limit, may_drop_cuts = self._options.final_pass_limit * (1 + 2 * is_cheap), is_cheap
+        for remaining_count in reversed(range(pass_limit + 1)):
             screening = _screen_iterate(iterate, self._task, may_be_final=True)
-            is_last = not (self._needs_revision(iterate, screening, self._options.final_tolerance) and remaining_count)
+            is_settled = not self._needs_revision(iterate, screening, self._options.final_tolerance)
+            # A distant cut of a value that is not convex can form a false kink, which only its removal reveals.
+            has_cuts = bool((screening.state.price_share[screening.state.is_cut] > self._options.cut_share).any())
+            if drops_cuts := is_settled and has_cuts and may_drop_cuts:
+                may_drop_cuts = False
+            is_last = (is_settled and not drops_cuts) or not remaining_count
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
                 if is_last:
                     break
                 best = iterate.save_solution(), screening
-            if is_last or self._repeat_run(iterate, run, screening) == Outcome.FAILED:
+            if is_last or self._repeat_run(iterate, run, screening, drops_cuts=drops_cuts) == Outcome.FAILED:
                 saved, screening = best
                 iterate.restore_solution(saved)
                 break
@@ -142,21 +149,24 @@ class SecurityPasses:
         count_limit = options.exact_work_limit // problem.bus_count
         return choose_exact_pairs(pairs, price, _compute_tolerated_gap(iterate), count_limit, options)
 
-    def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, bool, float]:
-        """A smaller value is better."""
+    def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, float, bool, float]:
+        """A smaller value is better. A collapse hides its outage's excesses, but a single one may be marginal."""
         assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
         cost = iterate.compute_objective() - iterate.point.damping_cost + assessment.hidden_penalty
-        return is_unprotected, assessment.unpriced_excess > OVERLOAD_THRESHOLD, cost
+        further_collapses = max(screening.collapse_count - self._reserve.tolerated_collapses - 1, 0)
+        return is_unprotected, further_collapses, assessment.unpriced_excess > OVERLOAD_THRESHOLD, cost
 
-    def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening) -> Outcome:
+    def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening, *, drops_cuts: bool) -> Outcome:
         try:
-            self._apply_screening(iterate, screening, self._options.smallest_barrier)
+            self._apply_screening(iterate, screening, self._options.smallest_barrier, drops_cuts=drops_cuts)
             complete_run(iterate, run)
         except ConvergenceError:
             return iterate.path.record_stage(SECURED, Outcome.FAILED)
         return iterate.path.record_stage(SECURED, Outcome.CONVERGED)
 
-    def _apply_screening(self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float) -> None:
+    def _apply_screening(
+        self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float, *, drops_cuts: bool = False
+    ) -> None:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
         damping = self._choose_damping(iterate)
@@ -165,7 +175,7 @@ class SecurityPasses:
         if damping:
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         self._correction_count += bool(len(screening.state.outage))
-        if (previous := iterate.problem.security) and len(previous.rows):
+        if (previous := iterate.problem.security) and len(previous.rows) and not drops_cuts:
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping)
         error = screening.assessment.largest_error_pu
@@ -194,10 +204,14 @@ def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrie
 
 def _compute_tolerated_gap(iterate: CoupledIterate) -> float:
     """A further pass costs more in a larger problem, so the tolerance grows with the work that the solve has done."""
-    options = iterate.options.security
-    work = iterate.iteration_count * (iterate.problem.bus_count + options.buses_per_feeder * len(iterate.replies))
+    options, work = iterate.options.security, _measure_work(iterate)
     relative_gap = min(options.relative_gap * max(work / options.gap_work, 1.0), options.largest_relative_gap)
     return relative_gap * max(abs(iterate.compute_objective()), 1.0)
+
+
+def _measure_work(iterate: CoupledIterate) -> int:
+    size = iterate.problem.bus_count + iterate.options.security.buses_per_feeder * len(iterate.replies)
+    return iterate.iteration_count * size
 
 
 def _has_reserve(iterate: CoupledIterate) -> bool:
