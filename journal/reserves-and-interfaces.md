@@ -30,6 +30,12 @@ Five interfaces of four heavily loaded branches are limited to 98% of their plai
 All 72 solves converged in one run. On the eight networks of up to 2,312 buses, the objective is within 7·10⁻⁹ of Ipopt's. On a busy machine, a cold solve with both took
 1.0-2.5 times the CPU of a plain one on the four largest networks.
 
+## The verdict
+
+The first version left both to the diagnosis, as soft rows. An independent test found that it then blames the load: 30 buses that each miss a little are a smaller sum of squares than
+one zone that misses it all. The reason was "a deficit of 25 MW" and "the reserve is 0.003 MW below", although all load could be served. Even on two buses it stated 15.58 MW for 15.
+An infeasible case is now solved once more with priced shortfalls and excesses, whose amounts are the verdict. If that is infeasible too, its own verdict stands.
+
 ## Open
 
 Batteries in feeders offer no reserve. That needs a reserve price at the feeder's boundary, beside those of P and Q.

@@ -60,10 +60,22 @@ def test_forecast_changes_limits_and_flows(tmp_path, rows, expected_mw, expected
 
 def test_limit_that_cannot_hold_is_named_or_sheds_load(tmp_path):
     rows = "element,flow_max_mw\ninterface.7,20"
-    with pytest.raises(InfeasibleError, match=r"interface\.7: the flow is [\d.]+ MW above the maximum of 20 MW"):
+    with pytest.raises(
+        InfeasibleError, match=r"^infeasible: interface\.7: the flow is 30 MW above the maximum of 20 MW$"
+    ):
         solve_rows(read_two_bus_grid(tmp_path, FIELDS), rows)
     summary = read_summary(solve_rows(read_two_bus_grid(tmp_path, FIELDS, shortage={}), rows))
     assert summary["unserved_mw_by_cause"] == {"congestion": approx(30)}
+
+
+@pytest.mark.parametrize("settings", [{}, {"shortage": {}}])
+def test_minimum_above_the_load_blames_no_bus(tmp_path, settings):
+    with pytest.raises(
+        InfeasibleError, match=r"^infeasible: interface\.7: the flow is 20 MW below the minimum of 170 MW$"
+    ):
+        solve_rows(
+            read_two_bus_grid(tmp_path, FIELDS, **settings), "element,flow_min_mw,flow_max_mw\ninterface.7,170,200"
+        )
 
 
 def test_release_check_refuses_a_flow_beyond_the_limit(tmp_path):

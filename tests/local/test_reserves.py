@@ -73,11 +73,17 @@ def test_reserve_does_not_use_the_ramp(tmp_path):
     assert read_column(files, "reserves", "reserve_mw") == approx([15, 25, 0])
 
 
-def test_requirement_is_hard_without_a_shortage_table(tmp_path):
-    with pytest.raises(
-        InfeasibleError, match=r"reserve\.1: the reserve is 15(\.0[01])? MW below the requirement of 70 MW"
-    ):
-        solve_rows(read_two_bus_grid(tmp_path, FIELDS), "element,requirement_mw\nreserve.1,70")
+@pytest.mark.parametrize(
+    ("rows", "reason"),
+    [
+        ("element,requirement_mw\nreserve.1,70", r"reserve\.1: the reserve is 15 MW below the requirement of 70 MW$"),
+        ("element,p_mw\nbus.2,290", r"reserve\.1: the reserve is 30 MW below the requirement of 40 MW$"),
+        ("element,p_mw\nbus.2,320", r"(?!.*reserve).*deficit of (20|10)"),
+    ],
+)
+def test_requirement_is_hard_without_a_shortage_table(tmp_path, rows, reason):
+    with pytest.raises(InfeasibleError, match=f"^infeasible: {reason}"):
+        solve_rows(read_two_bus_grid(tmp_path, FIELDS), rows)
 
 
 @pytest.mark.parametrize(
@@ -166,3 +172,8 @@ def test_ten_minute_ramp_below_the_offer_gets_a_warning():
     text = CASE.replace("1 100 1 100 0", "1 100 1 100 0 0 0 0 0 0 0 0 28") + FIELDS
     (warning,) = import_matpower(text, "case").warnings
     assert "ramp_10 does not limit reserve" in warning and warning.endswith("the first is gen 1")
+
+
+def test_forecast_still_ignores_columns_that_only_resemble_a_limit_or_an_offer(tmp_path):
+    forecast = parse_rows(read_two_bus_grid(tmp_path), "element,scale,minute,max_temp,fuel_price\nbus.2,1,5,30,3")
+    assert all(name in " ".join(forecast.warnings) for name in ("minute", "max_temp", "fuel_price"))

@@ -73,7 +73,9 @@ def test_every_read_operation_matches_the_openapi_document(client, http, result)
         if "get" in operations and not path.endswith("/initial-state"):  # This grid has no ramp or move limits.
             file = "outages.parquet" if "/contingencies/" in path else "summary.json"
             names = {"feeder": "radial", "file": file, "name": "buses", "batch": "b", "scope": "read"}
-            response = http.get(path.format(grid="solved", time="latest", base="latest", **names))
+            times = dict.fromkeys(("start", "end"), result.case.case_id)
+            query = {"element": "feeder.radial", **times} if path.endswith("/series") else {}
+            response = http.get(path.format(grid="solved", time="latest", base="latest", **names), params=query)
             if "204" in operations["get"]["responses"]:
                 assert (response.status_code, "ETag" in response.headers) == (204, True), path
                 continue

@@ -211,6 +211,7 @@ class Interfaces:
     interface_index: IndexArray  # Per member.
     branch_index: IndexArray
     sign: FloatArray
+    excess_price_per_mwh: float | None = None  # Only the search for a verdict's amounts sets it.
 
 
 @dataclass(frozen=True, slots=True)

@@ -60,7 +60,9 @@ async def leader():
         return ParseReply(parse_forecast(job.table, job.index, job.source))
 
     catalog = SimpleNamespace(
-        read_result_file=mock.AsyncMock(side_effect=lambda _, name: files[name]), watched_grids={}
+        read_result_file=mock.AsyncMock(side_effect=lambda _, name: files[name]),
+        watched_grids={},
+        get_table_version=lambda: TABLE_VERSION,
     )
     blobs, parsers = MemoryBlobs(), SimpleNamespace(parse_table=mock.AsyncMock(side_effect=parse_table))
     inputs = CaseInputs(catalog, blobs, parsers)

@@ -54,17 +54,20 @@ _PATTERNS = [
     ("q_mvar", re.compile(".*[km]var")),
     ("cost_per_mwh", re.compile(".*(?:per|usd|eur)[km]wh")),
     ("stored_kwh", re.compile(".*[km]wh")),
-    # The tables of reserve offers and of interfaces have none of those columns.
+]
+# In a table of reserve offers or of interfaces, which has few columns, a far looser match is safe.
+_GROUP_PATTERNS = [
     ("reserve_max_mw", re.compile(".*[km]w|max|maximum|quantity")),
     ("reserve_cost_per_mwh", re.compile(".*(?:cost|price|offer|bid|[km]wh)")),
-    ("flow_min_mw", re.compile(".*(?:min|lower|reverse).*")),
-    ("flow_max_mw", re.compile(".*(?:[km]w|max|upper|limit|forward).*")),
+    ("flow_min_mw", re.compile("(?:p|flow|power)?(?:min|minimum|lower|reverse)(?:flow|limit)?(?:[km]w)?")),
+    ("flow_max_mw", re.compile(".*(?:[km]w|max|maximum|upper|limit|forward)")),
 ]
 
 
 def find_meant_column(name: str, declared_names: Container[str]) -> str | None:
     """Return the one of ``declared_names`` that the undeclared ``name`` usually means."""
     letters = re.sub(r"[\W_]", "", name.lower())
+    patterns = _PATTERNS if "p_mw" in declared_names else _PATTERNS + _GROUP_PATTERNS
     return next(
-        (column for column, pattern in _PATTERNS if column in declared_names and pattern.fullmatch(letters)), None
+        (column for column, pattern in patterns if column in declared_names and pattern.fullmatch(letters)), None
     )

@@ -14,7 +14,7 @@ from tdopf.solver.transmission.constraints.angles import build_angle_limits
 from tdopf.solver.transmission.constraints.bounds import build_bounds
 from tdopf.solver.transmission.constraints.family import KEY_BITS, ConstraintFamily, NetworkState, SoftFamily
 from tdopf.solver.transmission.constraints.flows import FlowLimits, build_flow_limits
-from tdopf.solver.transmission.constraints.interfaces import build_interface_limits
+from tdopf.solver.transmission.constraints.interfaces import build_interface_families
 from tdopf.solver.transmission.constraints.overloads import build_overloads
 from tdopf.solver.transmission.constraints.priced import PricedVariables
 from tdopf.solver.transmission.constraints.reactive import build_reactive_limits
@@ -74,16 +74,17 @@ def build_constraints(network: TransmissionNetwork) -> tuple[Formulation, Constr
     reactive_limits, is_implied = build_reactive_limits(network, model.lower, model.upper)
     model = model._replace(is_free=model.upper - model.lower > FIXED_WIDTH_PU)
     # A family with kernels stays even without rows, so that any solve compiles them.
-    reserves = build_reserve_families(network, model)
-    return append_priced_variables(model, reserves), Constraints(
+    bounds, reserves = build_bounds(model, is_implied), build_reserve_families(network, model)
+    interfaces = build_interface_families(network, model := append_priced_variables(model, reserves))
+    return append_priced_variables(model, interfaces), Constraints(
         [
-            build_bounds(model, is_implied),
+            bounds,
             build_segments(generators),
             *filter(len, [build_unit_ranges(generators.units), reactive_limits]),
             build_angle_limits(network.branches),
             *build_flow_limits(network.branches, network.branches.in_service, network.base_mva),
-            *build_interface_limits(network, model),
             *reserves,
+            *interfaces,
         ]
     )
 

@@ -1,4 +1,4 @@
-"""The limits of interfaces: ``side * (flow - limit)``, with a side of 1 for a minimum and -1 for a maximum."""
+"""The limits of interfaces: ``side * (flow - limit) + excess``, with a side of 1 for a minimum and -1 for a maximum."""
 
 from dataclasses import dataclass, replace
 from typing import Self
@@ -6,9 +6,10 @@ from typing import Self
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import Interfaces, TransmissionNetwork
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.family import (
+    ConstraintFamily,
     HessianTerms,
     Multipliers,
     NetworkState,
@@ -16,6 +17,7 @@ from tdopf.solver.transmission.constraints.family import (
     Violation,
     compute_side_keys,
 )
+from tdopf.solver.transmission.constraints.priced import PricedVariables
 from tdopf.solver.transmission.constraints.terminal_sums import (
     add_power_hessians,
     compute_moved_power,
@@ -24,6 +26,12 @@ from tdopf.solver.transmission.constraints.terminal_sums import (
 )
 from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.generator_model import INTERIOR_WIDTH_PU
+
+_LARGEST_FLOW_PU = 1000.0
+
+
+class InterfaceExcesses(PricedVariables):
+    key_block = 2
 
 
 @dataclass(frozen=True)
@@ -35,6 +43,7 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
     interface: IntegerArray  # Per row.
     side: FloatArray
     limit: FloatArray
+    excess: IntegerArray  # The index in x of its priced excess. It is empty without those.
     row: IntegerArray  # Per summand.
     terminal: IntegerArray
     factor: FloatArray
@@ -47,7 +56,9 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
 
     def evaluate_rows(self, state: NetworkState, values: FloatArray) -> Self:
         values[:] = self._sum_flows(state.terminal_power[self.terminal]) - self.side * self.limit
-        return replace(self, gradient=(self.factor[:, None] * differentiate_power(state, self.terminal).real).ravel())
+        values[: len(self.excess)] += state.x[self.excess]
+        derivatives = self.factor[:, None] * differentiate_power(state, self.terminal).real
+        return replace(self, gradient=np.append(derivatives, np.ones(len(self.excess))))
 
     def add_hessian_terms(self, state: NetworkState, z: FloatArray, weight: FloatArray, terms: HessianTerms) -> None:
         add_power_hessians(state, self.terminal, (-z[self.row] * self.factor).astype(complex), terms)
@@ -70,21 +81,25 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
     def describe_violation(
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:
-        interfaces, index, is_maximum = network.interfaces, self.interface[row], int(self.side[row] < 0)
-        assert interfaces is not None
-        element, excess_mw = f"interface.{interfaces.names[index]}", excess * network.base_mva
-        bound = (interfaces.flow_min_mw, interfaces.flow_max_mw)[is_maximum][index]
-        relation, limit = (("below the minimum", "flow_min"), ("above the maximum", "flow_max"))[is_maximum]
-        description = f"{element}: the flow is {excess_mw:.4g} MW {relation} of {bound:g} MW"
-        return Violation(description, element, limit, bound - self.side[row] * excess_mw, bound, "MW")
+        assert network.interfaces is not None
+        return describe_excess(network.interfaces, self.interface[row], -self.side[row] * excess * network.base_mva)
 
     def _sum_flows(self, power: ComplexArray) -> FloatArray:
         """Return ``side * flow``, given each summand's ``power``."""
         return np.bincount(self.row, self.factor * power.real, len(self)).astype(float)
 
 
-def build_interface_limits(network: TransmissionNetwork, model: Formulation) -> list[InterfaceLimits]:
-    """Return the family, unless it has no rows. Both rows of an interface share a vertex."""
+def describe_excess(interfaces: Interfaces, index: int, excess_mw: float) -> Violation:
+    """``excess_mw`` is negative below the minimum."""
+    element, is_maximum = f"interface.{interfaces.names[index]}", int(excess_mw > 0)
+    bound = (interfaces.flow_min_mw, interfaces.flow_max_mw)[is_maximum][index]
+    relation, limit = (("below the minimum", "flow_min"), ("above the maximum", "flow_max"))[is_maximum]
+    description = f"{element}: the flow is {abs(excess_mw):.4g} MW {relation} of {bound:g} MW"
+    return Violation(description, element, limit, bound + excess_mw, bound, "MW")
+
+
+def build_interface_families(network: TransmissionNetwork, model: Formulation) -> list[ConstraintFamily]:
+    """Return no families without limits. Both rows of an interface share a vertex with its excess, if it has one."""
     if (interfaces := network.interfaces) is None:
         return []
     is_closed = network.branches.in_service[interfaces.branch_index]
@@ -96,7 +111,23 @@ def build_interface_limits(network: TransmissionNetwork, model: Formulation) -> 
         return []
     row, member = np.nonzero((interface[:, None] == interfaces.interface_index) & is_closed)
     side, terminal = 1.0 - 2.0 * column, 2 * interfaces.branch_index[member].astype(np.int64)
-    vertex = np.unique(interface, return_inverse=True)[1]
-    pattern = BorderPattern(vertex, row.repeat(4), list_terminal_variables(model, terminal).ravel())
-    factor = side[row] * interfaces.sign[member]
-    return [InterfaceLimits(pattern, interface, side, limits[interface, column], row, terminal, factor)]
+    element, vertex = np.unique(interface, return_inverse=True)
+    price = interfaces.excess_price_per_mwh
+    priced, priced_rows = np.arange(len(element) if price else 0), np.arange(len(vertex) if price else 0)
+    upper = abs(limits[np.isfinite(limits)]).max() + _LARGEST_FLOW_PU
+    excesses = InterfaceExcesses(
+        len(model.lower),
+        element[priced],
+        np.full(len(priced), upper),
+        np.full(len(priced), (price or 0) * network.base_mva),
+    )
+    excess = excesses.start + vertex[priced_rows]
+    entries = np.append(row.repeat(4), priced_rows), np.append(list_terminal_variables(model, terminal), excess)
+    pattern, factor = (
+        BorderPattern(vertex, *entries, excesses.start + priced, priced),
+        side[row] * interfaces.sign[member],
+    )
+    return [
+        excesses,
+        InterfaceLimits(pattern, interface, side, limits[interface, column], excess, row, terminal, factor),
+    ]

@@ -11,7 +11,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.reserves import get_reserve_capacity, trim_free_awards
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import Reserves, TransmissionNetwork
 from tdopf.model.unit_ranges import list_unit_ranges
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.family import (
@@ -104,10 +104,13 @@ class ReserveRequirements(_LinearRows, SoftFamily):
         self, network: TransmissionNetwork, state: NetworkState, row: int, excess: float
     ) -> Violation:
         assert network.reserves is not None
-        zone, excess_mw = self.keys[row], excess * network.base_mva
-        element, bound = f"reserve.{network.reserves.names[zone]}", network.reserves.requirement_mw[zone]
-        description = f"{element}: the reserve is {excess_mw:.4g} MW below the requirement of {bound:g} MW"
-        return Violation(description, element, "reserve_min", bound - excess_mw, bound, "MW")
+        return describe_shortfall(network.reserves, self.keys[row], excess * network.base_mva)
+
+
+def describe_shortfall(reserves: Reserves, zone: int, shortfall_mw: float) -> Violation:
+    element, bound = f"reserve.{reserves.names[zone]}", reserves.requirement_mw[zone]
+    description = f"{element}: the reserve is {shortfall_mw:.4g} MW below the requirement of {bound:g} MW"
+    return Violation(description, element, "reserve_min", bound - shortfall_mw, bound, "MW")
 
 
 def build_reserve_families(network: TransmissionNetwork, model: Formulation) -> list[ConstraintFamily]:
