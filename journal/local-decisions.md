@@ -71,3 +71,8 @@ Seed 4759 at full scale, with `[shortage]` and the feeders' own shedding; one ch
 | Its next four intervals | 72, 53, 39, and 36 plus 69 of a rejected `without_shedding` |
 
 On the real day with 200 feeders (seed 4523, 22 warm solves), the median fell from 16 to 13 iterations and the maximum from 46 to 30. That run still had the early lift.
+
+## A bug of this change
+
+Selecting a formulation by its confined ports kept the one of a diagnosis, which has wider ratings where an overload is unavoidable. A later run of the same case then priced
+that overload too low. Found by reading, and never released. **Test:** `test_run_after_a_diagnosis_has_the_stated_ratings`.

@@ -13,10 +13,10 @@ from tdopf.solver.feeder.kernels.newton import recenter_iterate
 from tdopf.solver.feeder.local_decisions import get_network_model, settle_bands, solve_locally
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.interface import Operation
+from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.master.side_tolerance import choose_largest_side_cost
 from tdopf.solver.options import DEFAULT_OPTIONS
-from tdopf.solver.protocol import NO_SIDE_DECISIONS, Action, Reply
+from tdopf.solver.protocol import NO_SIDE_DECISIONS, Action, Reply, StartParameters
 from testbed.grids import write_grid_directory
 from tests.solver.test_degraded_results import set_limits
 from tests.solver.test_load_below_its_edge import CASE, FEEDER
@@ -79,6 +79,21 @@ def test_decisions_keep_the_tag_and_survive_checkpoints_and_rejections(tmp_path,
         assert expected[Reply.LINEARIZED_BARRIER] == command.barrier
         port_count = expected[Reply.CONFINED_PORT_COUNT]
     assert step_decision_count
+
+
+def test_run_after_a_diagnosis_has_the_stated_ratings(tmp_path):
+    """The diagnosis of a feeder with an unavoidable overload has a formulation with a wider rating."""
+    commands = "Edit Line.main normamps=100\nNew Line.spur bus1=town bus2=end length=0.1 normamps=400"
+    pool = RecordingPool(grid := create_grid(tmp_path, (0.99, 0.99), 30, commands))
+    (solver,), case = pool.solvers, (grid.feeders[0].conditions, None, EmergencyLimits(0.9, 1.1, 1.5))
+    solver.begin_case(*case)
+    pool.solve_grid(has_priced_limits=True)
+    start, rows, _ = pool.exchanges[0]
+    parameters = StartParameters(*start.parameters)._replace(price_scale=0.0, softness=1e-3)
+    solver.begin_case(*case)
+    solver.execute_command(FeederCommand(start.operation, start.barrier, start.penalty, tuple(parameters)), rows[0])
+    for command, rows, expected in pool.exchanges:
+        np.testing.assert_array_equal(solver.execute_command(command, rows[0]), expected[0])
 
 
 def test_band_far_above_its_excess_settles_within_one_round(tmp_path):
