@@ -27,7 +27,7 @@ class FeederModel:
 
         ``load_origin`` holds node voltages and an offset. Each load port then keeps the formula of its voltage there
         plus that offset, and stays within that formula's range, extended to that voltage.
-        Under the policy ``shortage``, the variable ``shed`` is the fraction of every load that is shed.
+        Under the policy ``shortage``, the variable ``shed`` is the fraction of every consuming load that is shed.
         """
         scale = conditions.rating_scale
         self._circuit = circuit = feeder.circuit if scale is None else scale_ratings(feeder.circuit, scale)
@@ -165,7 +165,8 @@ class FeederModel:
             inputs = [voltage[rows].real, voltage[rows].imag]
             function, shed = define_load_current(model), self.program.variables["shed"]
             if shed.shape[0]:
-                function, inputs = define_served_load_current(model), [*inputs, shed[np.zeros(len(rows), int)]]
+                fractions = scale_rows(1.0 * (power.real[owner[rows]] > 0), shed[np.zeros(len(rows), int)])
+                function, inputs = define_served_load_current(model), [*inputs, fractions]
             real, imaginary = self.program.apply_function(function, inputs, parameters[rows].T)
             currents.append(ports[rows].T @ (real + 1j * imaginary))
         admittance = power.conj() / loads.rated_voltage_pu**2

@@ -13,7 +13,6 @@ from testbed.grids import write_grid_directory
 from testbed.stressed_feeders import EMERGENCY_LIMITS
 from tests.solver.test_emergency_bounds import FEEDER, solve_load
 from tests.solver.test_excess_prices import read_rows
-from tests.support.known_failures import mark_known_failure
 
 TRANSMISSION = """mpc.version = '2';
 mpc.baseMVA = 100;
@@ -100,7 +99,6 @@ def test_congestion_beside_a_spare_unit_does_not_deepen_an_undervoltage(tmp_path
         assert get_lowest_voltage(solve_cold(grid, load_mw)) > SMALL_WEAK_LOWEST_PU
 
 
-@mark_known_failure("an overvoltage of any size limits its bus's supply voltage to 1 pu")
 def test_small_overvoltage_feeder_does_not_let_a_shortage_take_its_neighbour_beyond_its_limit(tmp_path):
     grid = create_grid(tmp_path, [format_feeder(20_000, 0.85), SMALL_OVERVOLTAGE, LARGE], {})
     ordinary_pu = get_lowest_voltage(solve_cold(grid, 20))
@@ -118,12 +116,12 @@ def test_undervoltage_and_overvoltage_at_adjacent_buses_shed_no_load_beside_a_sp
         assert not read_rows(solve_cold(grid, load_mw), "shedding.parquet")
 
 
-@mark_known_failure("the shed fraction also scales a feeder's negative loads")
 def test_negative_load_of_a_feeder_is_not_shed(tmp_path):
     """The net load is 3 MW, and the generator has 2 MW."""
     commands = "Edit Load.town model=1\nNew Load.export bus1=town kv=12.47 kw=-2000 kvar=0 vminpu=0.6 vmaxpu=1.3"
     grid = create_grid(tmp_path, [format_feeder(5000, 0.01, commands)], {"remote_mw": 2})
     (row,) = read_rows(solve_cold(grid, 0), "shedding.parquet")
+    assert row["fraction"] == pytest.approx(0.2, rel=0.02)
     assert row["p_mw"] == pytest.approx(1, rel=0.02)
 
 

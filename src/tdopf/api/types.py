@@ -278,7 +278,7 @@ class FeederSetpoints(FreshnessFields, frozen=True):
     q_mvar: float
     ders: tuple[DerSetpoint, ...]
     devices: tuple[DeviceSetting, ...]
-    shed_fraction: Annotated[float, Meta(description="The part of each of its loads that must be shed.")] = 0.0
+    shed_fraction: Annotated[float, Meta(description="The part of each consuming load that must be shed.")] = 0.0
     shed_mw: Annotated[float, Meta(description="At nominal voltage.")] = 0.0
     shedding_cause: str | None = None
 

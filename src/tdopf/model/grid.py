@@ -46,7 +46,8 @@ class FeederConditions:
         """Return the conditions with the loads that are served at ``FeederSolution.shed_fraction``."""
         if not fraction:
             return self
-        return replace(self, load_kw=(1 - fraction) * self.load_kw, load_kvar=(1 - fraction) * self.load_kvar)
+        served = 1 - fraction * (self.load_kw > 0)
+        return replace(self, load_kw=served * self.load_kw, load_kvar=served * self.load_kvar)
 
 
 @dataclass(frozen=True, slots=True)

@@ -15,7 +15,7 @@ class FeederSolution:
     device_setting: FloatArray
     device_is_held: BoolArray | None = None  # By the solver, although the case asks to optimize it. None: no device is.
     prices: FeederPrices | None = None
-    shed_fraction: float = 0.0  # From 0 to 1. The nominal P and Q of every load are multiplied by 1 - shed_fraction.
+    shed_fraction: float = 0.0  # From 0 to 1. Of the nominal P and Q of every load that consumes P.
 
 
 @dataclass(frozen=True, slots=True)

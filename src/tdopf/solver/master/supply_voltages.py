@@ -62,7 +62,7 @@ def bound_deepened_excesses(iterate: CoupledIterate) -> bool:
     # A feeder reports an overvoltage only once it is near an emergency limit, which can be after the proposal.
     is_too_high = is_high & is_deepened & (previous > supply + ALLOWANCE_MARGIN_PU)
     is_too_high |= is_low & (previous > possible + ALLOWANCE_MARGIN_PU)
-    is_too_low = is_low & is_deepened & (previous < np.minimum(certain, _NOMINAL_PU) - ALLOWANCE_MARGIN_PU)
+    is_too_low = is_low & is_deepened & (previous < np.minimum(certain, supply) - ALLOWANCE_MARGIN_PU)
     is_corrected = is_proposed & np.isin(bus_index, bus_index[is_proposed & (is_too_high | is_too_low)])
     if not (is_added & is_deepened | is_corrected).any():
         return False
@@ -144,14 +144,19 @@ def _estimate_voltages(iterate: CoupledIterate) -> _Estimate:
 
     headroom, model = buses.voltage_max_pu - voltage, iterate.problem.formulation
     has_free_q = get_generator_entries(model, model.upper - model.lower)[:, 1] > 0
-    window_headroom = (iterate.replies[:, Reply.VOLTAGE_MAX] - voltage[bus_index]).clip(0)
+    # An unavoidable overvoltage limits its bus's voltage only if it affects more load than an undervoltage there.
+    is_low, is_high, _ = _get_excess_kinds(iterate)
+    size_mva = iterate.replies[:, Reply.SIZE]
+    is_outweighed = is_high & (iterate.attachment.sum_by_bus(size_mva * is_high - size_mva * is_low)[bus_index] < 0)
+    window_headroom = np.where(is_outweighed, np.inf, iterate.replies[:, Reply.VOLTAGE_MAX] - voltage[bus_index]).clip(
+        0
+    )
     np.minimum.at(free_rise := headroom.copy(), bus_index, window_headroom)
     certain = voltage + reduce_by_island(np.minimum, 1.0, free_rise, energised)
     possible = voltage + reduce_by_island(np.maximum, -1.0, headroom, model.generator_bus[has_free_q].astype(np.int64))
     supply = np.clip(_NOMINAL_PU, certain, possible := np.maximum(certain, possible))
-    # A feeder with an overvoltage keeps its bus at the nominal voltage, if that can be reached.
     lowest = voltage - reduce_by_island(np.minimum, 1.0, (voltage - buses.voltage_min_pu).clip(0), energised)
-    high = bus_index[_get_excess_kinds(iterate)[1]]
+    high = bus_index[is_high & ~is_outweighed]
     supply[high] = np.maximum(supply.clip(max=_NOMINAL_PU), lowest)[high]
     supply = supply.clip(max=lowest.clip(OrdinaryVoltages().highest)).clip(buses.voltage_min_pu, buses.voltage_max_pu)
     by_buses = voltage + reduce_by_island(np.minimum, 1.0, headroom, energised)

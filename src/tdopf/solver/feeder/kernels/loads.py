@@ -278,7 +278,7 @@ def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
         work.admittances,
         work.blocks,
     )
-    served = 1 - iterate.control[get_shed_index(arrays)]
+    fraction, loads = iterate.control[get_shed_index(arrays)], unpack_arrays(arrays)[1].loads
     for position in range(end - 1, start - 1, -1):
         keep_loop_rolled()
         ahead = order.flat[max(position - 2 * _PREFETCH_DISTANCE, 0)]
@@ -287,6 +287,7 @@ def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
         prefetch_element(values, 6 * ahead + 5)
         port, first = read_port(ports, order.flat[position]), 6 * order.flat[position]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
+        served = 1 - fraction if fraction and loads[order.flat[position]].conjugate_power.real > 0 else 1.0
         admittance = (
             scale_complex(served, get_complex(values, first)),
             scale_complex(served, get_complex(values, first + 2)),

@@ -73,8 +73,10 @@ def apply_shedding_status(arrays: PackedArrays) -> None:
 @compile_inline
 def _differentiate_port(arrays: PackedArrays, index: int) -> tuple[Port, complex, complex]:
     """Return a load port, and the derivatives of the residuals in its rows of P and of A by the fraction."""
-    network, _, iterate, _, work = unpack_arrays(arrays)
+    network, problem, iterate, _, work = unpack_arrays(arrays)
     port = read_port(network.load_ports, index)
+    if problem.loads[index].conjugate_power.real <= 0:  # Only consumers are shed.
+        return port, 0j, 0j
     voltage, multiplier = get_port_value(iterate.point, VOLTAGE, port), get_port_value(iterate.point, MULTIPLIER, port)
     admittance, slope = get_complex(work.admittances, 6 * index), get_complex(work.admittances, 6 * index + 2)
     by_voltage = admittance.conjugate() * multiplier + compute_dot(slope.conjugate() * multiplier, voltage) * voltage
