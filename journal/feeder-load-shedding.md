@@ -53,6 +53,8 @@ Standalone solves shared the scratch memory of the command that started them. Ev
 | A reactive shortage deepened an excess, and the release check refused the result | Only prices of P counted | The lowest price of Q at the generators counts too |
 | 7.4 MW were shed beside a spare unit at 400 $/MWh | Ten times the marginal offer counted as a shortage | Only a price above every offer does. Below that, the stage `excesses_bounded` tries the bounds |
 | A verdict stated 0.5 of 5.7 MW | The diagnosis let a small feeder take the deficit | Every feeder's violation has the slope of one of 50 MVA. A certain deficit is searched again with the bounds |
+| A feeder of 20 MW fell from 0.916 to 0.874 pu | A neighbour of 100 kW with an overvoltage limited the supply voltage to 1 pu | The larger load decides |
+| 1.7 MW were shed for a deficit of 1 MW | The fraction scaled negative loads too | Only consumers are shed |
 
 ## Measurements
 
@@ -68,6 +70,6 @@ Each is one run on a busy machine.
 ## Open
 
 - A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1031 and 1093, with 14-282 kW.
-- An unavoidable overvoltage of any size limits its bus's supply voltage to 1 pu, and the fraction also scales negative loads. `tests/solver/test_known_shortages.py` has the inputs.
+- `excesses_bounded` can cycle beside six equal feeders at a normal limit, as the first run does, and is then rejected.
 - A shortage two or more branches away can still buy an unavoidable excess.
 - A feeder that meets a limit only above 1 pu is protected only down to its excess at the supply voltage.

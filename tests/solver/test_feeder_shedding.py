@@ -20,6 +20,7 @@ from testbed.oracle.monolithic import solve_monolithic_grid
 from testbed.stressed_feeders import EMERGENCY_LIMITS, create_stressed_case
 from tests.solver.test_emergency_bounds import SHORTAGES, create_shared_bus_grid, solve_load
 from tests.solver.test_excess_prices import read_rows
+from tests.support.known_failures import mark_known_failure
 from tests.support.solving import RecordingPool, select_feeder
 from tests.support.transmission_networks import update_rows
 
@@ -111,6 +112,17 @@ def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
     assert not read_rows(
         solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1), "shedding.parquet"
     )
+
+
+@mark_known_failure("the run without shedding fails, or costs more")
+def test_feeder_at_an_emergency_limit_sheds_nothing_for_the_excess_of_a_neighbour(tmp_path):
+    for seed in (40, 1031, 1044, 1093):
+        case = create_stressed_case(seed)
+        directory = case.write_grid(
+            tmp_path / str(seed), is_short=False, emergency_limits=EMERGENCY_LIMITS, shortage={}
+        )
+        files = solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
+        assert not read_rows(files, "shedding.parquet")
 
 
 def test_bus_price_that_a_feeder_sets_by_its_excess_does_not_make_it_shed(tmp_path):
