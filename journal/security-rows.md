@@ -1,0 +1,77 @@
+# Preventive N-1 rows in the master
+
+**Problem.** A dispatch had to respect its limits after any one outage, within the time of an ordinary interval. A copy of the network per outage is out of
+reach above a hundred buses, and rows from distribution factors had ended 0.06-0.8% above a monolithic SCOPF.
+
+**Decision.** Priced rows with AC factors and offsets, in further vertices of the block LDLᵀ. Small networks get exact gradients and cuts. Large ones get them only where a row
+stays wrong, and a proximal term. [docs/algorithm.md](../docs/algorithm.md#security-rows) has the rules. Timings on the shared machine were meaningless, so this entry counts iterations.
+
+## The border
+
+A row's multiplier and its excess are unknowns of one vertex, so the pivoting handles two binding rows of a positive excess. Each generator that a row depends on has a
+proxy vertex. Without it, the rows of one generator's outage would be a clique. The first proxy left the generator's compliance in its bus's block and subtracted it
+again, which cancelled at a compliance of 10¹⁰. The balances now act on the proxy's step.
+
+## The rows' gradients
+
+Cost with penalties in $/h. The reference starts from the result, so it is local: on `24_ieee_rts__api` it gave 858,827 from the first column's result.
+
+| Case | Factors of the intact Jacobian | Exact gradients | With cuts | Reference from the last |
+|---|---|---|---|---|
+| `24_ieee_rts__api` | 865,162 | Alternates, 875,019 and 914,605 | 840,394 | +0.000% |
+| `39_epri` | 504,241 | | 499,323 | +0.012% |
+| `39_epri__api` | 8,078,422 | 8,071,798 | 8,065,282 | +0.000% |
+| `30_as__api` | 483,168 | 468,834 | 468,832 | −0.000% |
+| `14_ieee__api` | 83,207 | 83,207 | 83,126 | +0.047% |
+| `5_pjm__api` | 2,612,568 | Alternates, 2,466,131 and 2,617,471 | 2,466,131 | **+0.184%** |
+
+- **The first guess, that loose rows caused the gap, was wrong.** With tight rows it was still up to 6%, and prices were off by 7-160%. The intact Jacobian ignores generators
+  that end at a reactive limit, and the slack's shares. With exact rows, prices are within 1.3% of finite differences, except in `5_pjm__api` (79%), whose passes run out.
+- **Exact gradients alone alternate** across the kink at which a generator reaches its limit. Keeping the earlier row as a cut only if its value was wrong still alternated,
+  because at the kink both rows are right. The test is now the difference of the gradients.
+- **A distant cut can form a false kink.** Lowering a cut that was above the AC value left a 12-bus case 3% above its optimum, so such a cut is dropped. One that was below it
+  held `5_pjm` 0.7% above, so a small solve drops all binding cuts once. That costs about half as many iterations again, and twice as many when warm.
+- **Exact rows for the dearest outages of a large network** were no gain: `10192_epigrids` took 42 warm iterations instead of 23, at the same cost. Without any, `2000_goc`
+  alternated through every pass, in 250 iterations. Ten or a hundred times as many correction terms changed nothing.
+
+## The passes
+
+47 small cases, each cold and then warm with 1% less load. Each line changes one thing.
+
+| Variant | Iterations, cold; warm | Cases with a failed run or an unpriced excess |
+|---|---|---|
+| A new row starts violated; an overload costs 200 | 51.8; 23.0 | 2 |
+| Without cuts | 58.5; 33.1 | 7 |
+| A ten times larger barrier | 51.9; 24.6 | 1 |
+| **The excess starts above the violation** | 48.5; 21.4 | 0 |
+| That, and an overload costs 50 | 42.6; 23.2 | 0 |
+| That, and an overload costs 20 | 39.9; 21.7 | 0 |
+
+On the as-found day with 200 feeders on `10192_epigrids` (seed 4501, from 17:00), a gap of 0.03% took a median of 50 warm iterations and up to eight screenings, and the cost did not fall from pass to pass.
+A tolerance that grows with the work, offsets that every screening corrects, and a price of 60 together gave 19-44 iterations with a median of 26, and two screenings in five of eight intervals.
+
+## Large networks
+
+The first check on unseen networks failed: `3022_goc` had an unpriced excess in 8 of 12 intervals, `4917_goc` in 12, and `10000_goc` in 2 of 4. Passes jumped between voltage profiles, at which
+a row was wrong by up to 0.17 pu, and forgot rows that the next pass violated. On `3022_goc`, spare rows alone still ended at 3.9% when cold. With the proximal term it ended at 0.2%, and with
+the backoff too at 0.5% in 118 iterations instead of 140. `4917_goc` then had none above 0.3% in four intervals, and `2312_goc` took 29 warm iterations instead of 78. `10000_goc` was not repeated.
+
+A second set, after those changes: `benchmarks.security intervals --count 10 --seed 4521`.
+
+| Network | Iterations: cold; warm median/maximum (plain) | Screenings when warm | Largest unpriced excess | Outages without a power flow (plain) |
+|---|---|---|---|---|
+| `2742_goc` | 37; 15/31 (7/8) | 3/7 | 0.09% | 0 (0) |
+| `2853_sdet` | 74; 35/48 (12/13) | 4/6 | 0.43% | 15.5 (507) |
+| `3120sp_k` | 60; 20/37 (7/8) | 3/4 | 0.08% | 0 (1) |
+| `4601_goc` | 43; 17/28 (9/10) | 4/4 | 0.05% | 0 (0) |
+| `5658_epigrids` | 41; 18/29 (9/11) | 3/4 | 0.44% | 3.0 (5.7) |
+
+## The reactive reserve
+
+It costs up to 0.7% on small cases, so it applies only after a screening has more outages without a power flow than the plain optimum. It is no guarantee: `2736sp_k` had more than the plain optimum in 2 of 12
+intervals, and `179_goc` with rating A ends with 29 against 27. A collapse also hides its outage's excesses, which made a solution of `179_goc` with 213 collapses look cheap. The choice of the best solution now counts them.
+
+## Open
+
+A value after an outage is not always convex. The passes can then cycle or stop at a local minimum: a variant of `case30` ends at 7,226 $/h, and with 0.01 MW more load at 2,188.
+Not tried: a trust region on the true cost with rejected passes, the proximal term on small networks, and anchoring the dispatch at the last point at which a collapsed outage had a power flow.
