@@ -55,19 +55,22 @@ The plan was to run with an internal shedding price, and to read the verdict fro
 Shedding at a finite price proves nothing, because the master does not know what its feeders could relieve at a higher one. It also has no variable for a surplus, a circulating flow
 or a reactive deficit. The diagnosis is already the elastic problem, and its iterations were not the cost. These were, at full scale (2,400 feeders, the same seed and time):
 
-| Bus loads | Before: run, diagnosis, band, amounts and further causes | Now: run, diagnosis; test of the ramps |
-|---|---|---|
-| +10%, short even without ramp limits | 19, 22, 0, 79: 120 | 17, 19: 36; 27 |
-| +6%, short because of them | 24, 24, 47, 46: 141 | 34, 24: 58; 49 |
-| +3%, feasible at the prices of excesses | 240 in all | 106 in all |
+| Bus loads | Before: run, diagnosis, band, amounts and further causes | Now: run, diagnosis; test of the ramps | The same, at 123c0fe6 |
+|---|---|---|---|
+| +15%, short even without ramp limits | | 17, 22: 39; 13 | 36; 25 |
+| +10%, the same | 19, 22, 0, 79: 120 | 19, 25: 44; 17 | 43; 27 |
+| +8%, the same | | 15, twice 24: 63; 21 | 44; 30 |
+| +6%, short because of them | 24, 24, 47, 46: 141 | 26, 24: 50; 57 | 58; 32 |
+| +3%, feasible at the prices of excesses | 240 in all | | 150 in all |
 
-The former test of the ramps was not counted. The right column includes the feeders' local decisions, and precedes the new order of the runs.
+The former test of the ramps was not counted. Each figure is one run, and both right columns include the feeders' local decisions. Between them, that test began to end at its first
+accurate certificate. The median is 47 iterations to the verdict, and 73 with that test, which **misses** the target of 50. With 200 feeders, four deficits take 36 to 63 in all, with a median of 43.
 
 - `loads_in_band` followed a verdict whenever a feeder's violation was above 10⁻⁷, which is noise. It now needs 10⁻⁶, and feeders that could remove the certificate.
 - Where hundreds of buses share a deficit, every omitted row is below a thousandth of it, so no search for further causes follows.
-- **The test of the ramps remains slow.** A search that ends feasible spends 30 iterations on the controls' drift toward the centers of their ranges. An earlier proximal term, once the
-  penalty is below a tenth of the gap, cut it from 54 to 35 iterations, but omitted [a marginal feeder](marginal-feeder-omitted.md) from a verdict. Starting it at `μ` = 10⁻³ failed. Not tried: skipping the test
-  when the multipliers show that the ramps' ranges cannot cover the deficit.
+- **The test of the ramps remains slow if it ends feasible.** Such a search spends 30 iterations on the controls' drift toward the centers of their ranges. An earlier proximal term, once the
+  penalty is below a tenth of the gap, cut it from 54 to 35 iterations, but omitted [a marginal feeder](marginal-feeder-omitted.md) from a verdict. Starting it at `μ` = 10⁻³ failed. Skipping the test
+  where the ramps' ranges cannot cover the deficit was not tried: they exceed it at +10% too.
 
 ## Amounts
 
@@ -86,3 +89,15 @@ The same accuracy for a surplus raised the median of all 86 gross verdicts from 
 
 `benchmarks.ramp_shortage` on `rts_gmlc` with 100 as-found feeders, seed 3309, trips 993 MW at a tenth of the day's ramps. Shedding falls from 838 MW to none in the eleventh
 interval, and no unit leaves any of its ramp unused until then.
+
+## Check
+
+At 123c0fe6 or later, on seeds 3300 to 3309, paired with 7d6e674d unless noted:
+
+| Benchmark | Outcome |
+|---|---|
+| `pglib` | 198 of 198 |
+| `verdicts --max-buses 1400`; `shortages --max-buses 1400` | The same counts of outcomes; the same iterations |
+| `convergence pglib --max-buses 2000`; `convergence generated`, 60 feeders | 90 of 90, in at most 134 cold iterations instead of 337; 36 of 36 |
+| `infeasible`, 60 feeders | Every cause and no bystander. Its limit on time fails before and after, on a loaded machine |
+| The real day, 100 feeders; the as-found day on `rts_gmlc`, not paired | 288 of 288; 288 of 288 |
