@@ -71,6 +71,15 @@ Seed 4759 at full scale, with `[shortage]` and the feeders' own shedding; one ch
 | Its next four intervals | 72, 53, 39, and 36 plus 69 of a rejected `without_shedding` |
 
 On the real day with 200 feeders (seed 4523, 22 warm solves), the median fell from 16 to 13 iterations and the maximum from 46 to 30. That run still had the early lift.
+On a generated grid with 300 feeders (seed 4877), six solves each at its own and at zero offers have the same iterations as at 7d6e674d. At negative offers they take 141 in all instead of 134.
+
+## Open
+
+- **A continuing shortage** misses its 20 iterations. Starting it at a barrier of 0.1, like a new one, took 45 and 35 iterations instead of 72 and 53, but cost 0.9% and 0.03% more.
+  Two inputs do not show whether that is the noise of rounding, so it is not adopted. A start at 0.01 took 60 for the first, and cost 1.1% more.
+- **A cost weight that follows the prices** within a run was not tried.
+- **Other local minima.** One of 880 random small solves with jumps ends warm at 0.917 pu, where 7d6e674d reaches 0.948 pu for an objective 2 $/h higher. Without either the revised bands or the
+  early lift it reaches 0.948 pu too. The cause is not traced.
 
 ## A bug of this change
 
