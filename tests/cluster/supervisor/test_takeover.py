@@ -10,7 +10,7 @@ from tdopf.cluster.etcd.wal import commit_whole_log, read_log_state
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
 from tdopf.cluster.supervisor.takeover import take_over_cluster
 from tdopf.model.errors import InputError
-from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
+from testbed.cluster import INFRASTRUCTURE_ROLES, run_in_thread, start_cluster, wait_until
 from testbed.deployment import start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value
@@ -62,6 +62,33 @@ def test_lone_host_reports_a_result_that_it_lacks_and_refuses_the_former_hosts(t
         cluster.start_host("a")
         assert "CERTIFICATE" in wait_until(lambda: cluster.get_process_state("etcd-0").problem).upper()
         assert get_value(survivor) == b"saved"
+
+
+def test_latest_of_a_lone_host_is_stale_until_it_publishes_because_it_may_have_missed_a_result(tmp_path):
+    async def publish_on_both_sides_of_the_takeover(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.elect_leader()
+        case = await grid.publish_case(await grid.submit_case(0))
+        cluster.start_node("storage-0")
+        survivor.stop()
+        await grid.publish_case(await grid.submit_case(1))
+        for name in "ab":
+            cluster.get_host(name).kill_all()
+        run_in_thread(take_over_cluster, survivor.path, stop_with_caller=True)
+
+        async with survivor.connect() as lone_context:
+            lone_grid = GridDriver(lone_context)
+            lone_grid.name, lone_grid.id, lone_grid.leadership = grid.name, grid.id, grid.leadership
+            latest = await lone_grid.get_latest()
+            assert latest.case.case_id == case.case_id and "may lack newer results" in (latest.stale_reason or "")
+            await lone_grid.publish_case(await lone_grid.submit_case(2))
+            assert (await lone_grid.get_latest()).stale_reason is None
+
+    with start_deployment(tmp_path, "abc", 0, INFRASTRUCTURE_ROLES) as cluster:
+        survivor = cluster.get_host("c")
+        cluster.stop_node("storage-0")  # Host c then has every blob of the first result.
+        cluster.run(publish_on_both_sides_of_the_takeover)
 
 
 def test_log_is_committed_up_to_a_database_that_is_ahead_of_it(tmp_path):

@@ -215,7 +215,7 @@ def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | 
         outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
         return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
     if is_restored(grid, latest):
-        return "the grid was restored from a backup, which may lack newer results"
+        return "the grid was restored from a backup or a single host, which may lack newer results"
     # A publication that is dated far in the future was written while no majority of clocks agreed.
     if latest.finished_at is not None and abs(now - latest.finished_at) > 2 * grid.policy.interval_seconds:
         return f"nothing has been published for two intervals of {grid.policy.interval_seconds:g} s"

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.errors import MetadataBehindError
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.records import GridRecord
-from tdopf.cluster.catalog.transitions import Change, mark_publications_lost
+from tdopf.cluster.catalog.transitions import Change, mark_publications_lost, mark_restored
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import create_authority, issue_certificate
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -134,12 +134,15 @@ async def _make_sole_member(directory: ClusterDirectory, member: NodeConfig) -> 
 
 
 async def _inspect_grids(context: ClusterContext) -> tuple[dict[str, str | None], list[str]]:
-    """Give up each latest result whose tables this host had not received, since every forecast would need them."""
+    """Give up each latest result whose tables this host had not received, since every forecast would need them.
+
+    Mark the others as stale, because the former hosts may have published newer ones.
+    """
     store, latest_case_ids, losses = GridStore(context.etcd, context.blobs), {}, []
     for record in await store.read_all_grids():
         case = record.latest.case if record.latest else None
         try:
-            await store.read_grid(record.id)
+            await store.update_grid(record.id, lambda grid: Change(mark_restored(grid, grid.incarnation)))
             if await context.blobs.retain([record.model.manifest]):
                 losses.append(f"this host lacks the model of grid {record.name}: run `tdopf grid add` again")
             if case and await context.blobs.retain([ref for ref in (case.result, case.tables) if ref]):
