@@ -21,6 +21,7 @@ What failed on the way:
 | Shedding wherever it is worth its price | A first voltage excess costs twice the load that causes it, and a first emergency excess 20 times. 9 of 60 grids with ample generation shed up to 45 MW |
 | The whole discount on the excesses of every feeder that may shed | A trip on the as-found day had 49,409 violations instead of 6,544, for 0.3% less shed load. The discount now applies only where the bus's prices and hard limits cannot pay for the shed load: 3,070 |
 | A warm start for the stage `without_shedding` | It stalled at the price of a first emergency excess. It is cold now, unless the solve was warm: at full scale, a cold one took 79 iterations |
+| Relying on that stage to undo shedding for a first emergency excess | It failed on one of 60 further grids, which shed 23 MW. A run that may shed load now starts that price at the discount of the normal limits |
 | Counting the bus's price as a reason to shed at a bus that is not short | The feeder's own excess had set that price, and 12.6 MW were shed. Such a feeder now has the discount too |
 
 ## Telling a shortage from a voltage drop
@@ -69,7 +70,8 @@ Each is one run on a busy machine.
 
 ## Open
 
-- A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1031 and 1093, with 14-282 kW.
+- A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1044 and 1093, with up to 282 kW.
 - `excesses_bounded` can cycle beside six equal feeders at a normal limit, as the first run does, and is then rejected.
+- A shortage can lower the taps of a feeder that sheds load, and their move limits then delay the recovery. After the trip above, the next interval had 0.882 instead of 0.920 pu, and shed 20 kW.
 - A shortage two or more branches away can still buy an unavoidable excess.
 - A feeder that meets a limit only above 1 pu is protected only down to its excess at the supply voltage.

@@ -104,7 +104,7 @@ def test_shedding_starts_continues_and_ends_from_warm_starts(tmp_path):
     assert 0 < amounts_mw[1] == pytest.approx(amounts_mw[3], rel=1e-4) and amounts_mw[1] < amounts_mw[2] < 0.05
 
 
-@pytest.mark.parametrize("seed", [10, 12, 29, 50])
+@pytest.mark.parametrize("seed", [4, 10, 12, 29, 50, 56, 3042])
 def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
     """Each grid has ample generation, and shed load would cost less than the excess that it relieves."""
     case = create_stressed_case(seed)
@@ -116,7 +116,7 @@ def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
 
 @mark_known_failure("the run without shedding fails, or costs more")
 def test_feeder_at_an_emergency_limit_sheds_nothing_for_the_excess_of_a_neighbour(tmp_path):
-    for seed in (40, 1031, 1044, 1093):
+    for seed in (40, 1032, 1044, 1093):
         case = create_stressed_case(seed)
         directory = case.write_grid(
             tmp_path / str(seed), is_short=False, emergency_limits=EMERGENCY_LIMITS, shortage={}

@@ -31,8 +31,11 @@ def permit_shedding(
     """Return ``problem`` with the load at its price, or at no cost in the diagnosis of a shortage.
 
     A feeder whose emergency excess has a price would shed load to save that, so it waits until its bus is short.
+    The price of its first excess would also pay for its neighbours' load, so ``pricing`` gets a discount.
     """
     load_mw, has_priced_emergency = float(conditions.load_kw.clip(0).sum()) / 1e3, len(pricing.groups) > KIND_COUNT
+    if has_priced_emergency and terms.has_shortage:
+        pricing.groups["smallest_band"][KIND_COUNT:] = pricing.groups["largest_discount"][0] ** 2
     if not load_mw or has_priced_emergency or terms.supply_voltage == NO_SHEDDING:
         return problem
     control = problem.controls[2 * len(conditions.der_p_min_kw)]

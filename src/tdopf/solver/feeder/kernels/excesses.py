@@ -38,6 +38,7 @@ GROUP = np.dtype(
         ("unit_cost", np.float64),  # Divided by Problem.limit_weight, like the duals.
         ("largest_discount", np.float64),  # A power of two.
         ("smallest_unit", np.float64),  # A first excess is sized for a limit with this unit. It may be infinite.
+        ("smallest_band", np.float64),  # Its root is the discount that even a first excess has.
         ("start", np.int32),  # The group's inequalities.
         ("end", np.int32),
         ("is_constraint", np.bool_),  # Its band stays 0, whatever its duals.
@@ -186,8 +187,9 @@ def revise_bands(arrays: PackedArrays, groups: RecordArray, barrier: float, revi
     _, problem, iterate, linearization, _ = unpack_arrays(arrays)
     for kind, group in enumerate(groups):
         band, previous = _choose_band(arrays, group, barrier, revision), group.band
-        if is_discounted and kind != UPPER_VOLTAGE and band < group.largest_discount**2:
-            band = group.largest_discount**2
+        smallest = group.largest_discount**2 if is_discounted and kind != UPPER_VOLTAGE else group.smallest_band
+        if band < smallest:
+            band = smallest
             if band != previous:
                 evaluate_inequalities(arrays)
         if band == previous or group.is_constraint or not math.isfinite(band):
