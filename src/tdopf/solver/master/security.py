@@ -1,6 +1,7 @@
 """The passes that secure a dispatch: each screens the iterate, and corrects the master's rows; see docs/security.md."""
 
 from dataclasses import replace
+from itertools import count
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
 from tdopf.solver.master.security_fitting import add_cuts, correct_offsets, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
+    BINDING_SHARE,
     Assessment,
     Pairs,
     RowState,
@@ -26,6 +28,7 @@ from tdopf.solver.master.security_pairs import (
     select_row_pairs,
     split_pairs,
 )
+from tdopf.solver.master.security_search import Descent, PassResult, continue_descent
 from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission.constraints.outages import (
@@ -92,21 +95,21 @@ class SecurityPasses:
         options = replace(run.options, iteration_limit=self._options.iteration_limit)
         run = run._replace(options=options, revise=None, start_operation=Operation.RESTART)
         best: tuple[CoupledIterate, _Screening] | None = None
-        is_cheap = _measure_work(iterate) <= self._options.gap_work
-        pass_limit, may_drop_cuts = self._options.final_pass_limit * (1 + 2 * is_cheap), is_cheap
-        for remaining_count in reversed(range(pass_limit + 1)):
+        is_small = _measure_work(iterate) <= self._options.gap_work and _has_only_exact_rows(iterate)
+        descent = Descent() if is_small and self._options.final_pass_limit else None
+        for pass_count in count():
             screening = _screen_iterate(iterate, self._task, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, self._options.final_tolerance)
-            # A distant cut of a value that is not convex can form a false kink, which only its removal reveals.
-            has_cuts = bool((screening.state.price_share[screening.state.is_cut] > self._options.cut_share).any())
-            if drops_cuts := is_settled and has_cuts and may_drop_cuts:
-                may_drop_cuts = False
-            is_last = (is_settled and not drops_cuts) or not remaining_count
+            if descent:
+                descent = continue_descent(descent, _describe_pass(iterate, screening, is_settled), self._options)
+                is_last = not descent or _measure_work(iterate) > self._options.search_work_limit
+            else:
+                is_last = is_settled or pass_count == self._options.final_pass_limit
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
                 if is_last:
                     break
                 best = iterate.save_solution(), screening
-            if is_last or self._repeat_run(iterate, run, screening, drops_cuts=drops_cuts) == Outcome.FAILED:
+            if is_last or self._repeat_run(iterate, run, screening, descent) == Outcome.FAILED:
                 saved, screening = best
                 iterate.restore_solution(saved)
                 break
@@ -133,7 +136,7 @@ class SecurityPasses:
         """Reactive power is almost free, so a pass can move it far beyond the range in which inexact rows hold."""
         options, problem = self._options, iterate.problem
         level = self._correction_count - options.undamped_pass_count
-        if level < 0 or problem.bus_count <= options.exact_bus_limit:
+        if level < 0 or _has_only_exact_rows(iterate):
             return None
         weight = min(options.first_damping * options.damping_growth**level, options.largest_damping)
         generation = iterate.master.generation
@@ -142,7 +145,7 @@ class SecurityPasses:
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
         """In a large network, a row first gets a correction of its offset, which usually suffices."""
         options, problem = self._options, iterate.problem
-        if problem.bus_count <= options.exact_bus_limit:
+        if _has_only_exact_rows(iterate):
             return np.ones(len(pairs.outage), np.bool_)
         pairs = pairs._replace(error=pairs.error * (pairs.is_exact | (self._correction_count > 0)))
         price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
@@ -152,30 +155,33 @@ class SecurityPasses:
     def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, float, bool, float]:
         """A smaller value is better. A collapse hides its outage's excesses, but a single one may be marginal."""
         assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
-        cost = iterate.compute_objective() - iterate.point.damping_cost + assessment.hidden_penalty
+        cost = _compute_true_cost(iterate, screening)
         further_collapses = max(screening.collapse_count - self._reserve.tolerated_collapses - 1, 0)
         return is_unprotected, further_collapses, assessment.unpriced_excess > OVERLOAD_THRESHOLD, cost
 
-    def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening, *, drops_cuts: bool) -> Outcome:
+    def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening, descent: Descent | None) -> Outcome:
         try:
-            self._apply_screening(iterate, screening, self._options.smallest_barrier, drops_cuts=drops_cuts)
+            self._apply_screening(iterate, screening, self._options.smallest_barrier, descent)
             complete_run(iterate, run)
         except ConvergenceError:
             return iterate.path.record_stage(SECURED, Outcome.FAILED)
         return iterate.path.record_stage(SECURED, Outcome.CONVERGED)
 
     def _apply_screening(
-        self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float, *, drops_cuts: bool = False
+        self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float, descent: Descent | None = None
     ) -> None:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
         damping = self._choose_damping(iterate)
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
-        rows = fit_rows(iterate.point, screening.point, pairs, self._choose_exact_pairs(iterate, pairs), options)
+        is_exact = self._choose_exact_pairs(iterate, pairs) & (not descent or descent.has_exact_rows(options))
+        rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options)
         if damping:
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
+        elif descent and descent.curvature:
+            damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)
         self._correction_count += bool(len(screening.state.outage))
-        if (previous := iterate.problem.security) and len(previous.rows) and not drops_cuts:
+        if (previous := iterate.problem.security) and len(previous.rows) and (not descent or descent.keeps_cuts):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping)
         error = screening.assessment.largest_error_pu
@@ -207,6 +213,24 @@ def _compute_tolerated_gap(iterate: CoupledIterate) -> float:
     options, work = iterate.options.security, _measure_work(iterate)
     relative_gap = min(options.relative_gap * max(work / options.gap_work, 1.0), options.largest_relative_gap)
     return relative_gap * max(abs(iterate.compute_objective()), 1.0)
+
+
+def _compute_true_cost(iterate: CoupledIterate, screening: _Screening) -> float:
+    return iterate.compute_objective() - iterate.point.damping_cost + screening.assessment.hidden_penalty
+
+
+def _describe_pass(iterate: CoupledIterate, screening: _Screening, is_settled: bool) -> PassResult:
+    options, state, cost = iterate.options.security, screening.state, _compute_true_cost(iterate, screening)
+    is_binding, tolerated_gap = state.price_share > BINDING_SHARE, options.descent_gap * max(abs(cost), 1.0)
+    is_settled &= screening.assessment.gap + iterate.point.damping_cost <= tolerated_gap
+    output = (iterate.master.generation * [1.0, 1.0, 0.0]).ravel()
+    return PassResult(
+        cost, output, is_settled, tolerated_gap, bool(is_binding.any()), bool(is_binding[state.is_cut].any())
+    )
+
+
+def _has_only_exact_rows(iterate: CoupledIterate) -> bool:
+    return iterate.problem.bus_count <= iterate.options.security.exact_bus_limit
 
 
 def _measure_work(iterate: CoupledIterate) -> int:
