@@ -43,6 +43,7 @@ from tdopf.solver.transmission.secondary_costs import Damping
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 SCREENING, SECURED = "screening", "secured"
+_PRICE_ACCURACY = 0.02  # Of the largest price.
 
 
 class _Screening(NamedTuple):
@@ -152,12 +153,19 @@ class SecurityPasses:
         count_limit = options.exact_work_limit // problem.bus_count
         return choose_exact_pairs(pairs, price, _compute_tolerated_gap(iterate), count_limit, options)
 
-    def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, float, bool, float]:
-        """A smaller value is better. A collapse hides its outage's excesses, but a single one may be marginal."""
+    def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, float, bool, int, float]:
+        """A smaller value is better. A collapse hides its outage's excesses, so it outweighs any cost."""
         assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
         cost = _compute_true_cost(iterate, screening)
+        cost += self._options.price_preference * abs(cost) * _estimate_price_error(iterate, screening)
         further_collapses = max(screening.collapse_count - self._reserve.tolerated_collapses - 1, 0)
-        return is_unprotected, further_collapses, assessment.unpriced_excess > OVERLOAD_THRESHOLD, cost
+        return (
+            is_unprotected,
+            further_collapses,
+            assessment.unpriced_excess > OVERLOAD_THRESHOLD,
+            screening.collapse_count,
+            cost,
+        )
 
     def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening, descent: Descent | None) -> Outcome:
         try:
@@ -219,13 +227,31 @@ def _compute_true_cost(iterate: CoupledIterate, screening: _Screening) -> float:
     return iterate.compute_objective() - iterate.point.damping_cost + screening.assessment.hidden_penalty
 
 
+def _estimate_price_error(iterate: CoupledIterate, screening: _Screening) -> float:
+    """Return a value from 0 to 1 that grows with the proximal term's force, the gap and the share of inexact rows."""
+    state, security, options = screening.state, iterate.problem.security, iterate.options.security
+    error = float(state.price_share @ ~state.is_exact / (state.price_share.sum() or 1.0))
+    if security and (damping := security.damping):
+        force = iterate.cost_scale * abs(damping.curvature * (iterate.master.generation.ravel() - damping.center)).max()
+        error += force / (_PRICE_ACCURACY * abs(iterate.master.y).max() or 1.0)
+    return min(
+        error + screening.assessment.gap / (options.relative_gap * max(abs(iterate.compute_objective()), 1.0)), 1.0
+    )
+
+
 def _describe_pass(iterate: CoupledIterate, screening: _Screening, is_settled: bool) -> PassResult:
     options, state, cost = iterate.options.security, screening.state, _compute_true_cost(iterate, screening)
     is_binding, tolerated_gap = state.price_share > BINDING_SHARE, options.descent_gap * max(abs(cost), 1.0)
     is_settled &= screening.assessment.gap + iterate.point.damping_cost <= tolerated_gap
     output = (iterate.master.generation * [1.0, 1.0, 0.0]).ravel()
     return PassResult(
-        cost, output, is_settled, tolerated_gap, bool(is_binding.any()), bool(is_binding[state.is_cut].any())
+        cost,
+        output,
+        is_settled,
+        iterate.point.damping_cost,
+        tolerated_gap,
+        bool(is_binding.any()),
+        bool(is_binding[state.is_cut].any()),
     )
 
 

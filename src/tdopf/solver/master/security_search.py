@@ -40,6 +40,7 @@ class PassResult(NamedTuple):
     cost: float  # With the true penalties.
     output: FloatArray
     is_settled: bool
+    damping_cost: float
     tolerated_gap: float
     has_binding_rows: bool
     has_binding_cuts: bool
@@ -50,6 +51,7 @@ def continue_descent(descent: Descent, result: PassResult, options: SecurityOpti
     was_exact, gain = descent.has_exact_rows(options), descent.cost - result.cost
     # A damped pass that has gained may have stopped short.
     is_finished = was_exact and result.is_settled and (not descent.curvature or gain <= result.tolerated_gap)
+    is_finished |= gain < 0 < result.damping_cost < result.tolerated_gap / options.damping_growth**2  # It cannot move.
     if is_finished or descent.pass_count >= options.descent_pass_limit:
         if descent.beginning < Beginning.WITHOUT_CUTS and result.has_binding_cuts:
             return Descent(Beginning.WITHOUT_CUTS, 0, result.cost, result.output)
