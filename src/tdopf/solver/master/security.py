@@ -70,6 +70,8 @@ class SecurityPasses:
     def begin_run(self) -> None:
         self._coarse_count = self._options.coarse_pass_limit
         self._reserve, self._correction_count = self._carried.reserve, 0
+        self._stable_output: FloatArray | None = None  # P and Q at the last screening without further collapses.
+        self._retreat_count = 0
 
     def choose_largest_weight(self, problem: MasterProblem) -> float:
         """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
@@ -143,6 +145,20 @@ class SecurityPasses:
         generation = iterate.master.generation
         return Damping(np.tile([0.0, weight * problem.network.base_mva**2, 0.0], len(generation)), generation.flatten())
 
+    def _choose_retreat(self, iterate: CoupledIterate, screening: _Screening) -> Damping | None:
+        """Once the reserve has failed to prevent collapses, limit the distance from the last dispatch without them."""
+        options, further_count = self._options, screening.collapse_count - self._reserve.tolerated_collapses
+        if further_count <= 0:
+            self._stable_output = iterate.master.generation.flatten()
+        self._retreat_count += further_count > (not self._retreat_count) and _has_reserve(iterate)
+        if not self._retreat_count or self._stable_output is None:
+            return None
+        weight = options.first_retreat_damping * options.damping_growth ** (self._retreat_count - 1)
+        curvature = (
+            np.tile([1.0, 1.0, 0.0], len(self._stable_output) // 3) * weight * iterate.problem.network.base_mva**2
+        )
+        return Damping(curvature, self._stable_output)
+
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
         """In a large network, a row first gets a correction of its offset, which usually suffices."""
         options, problem = self._options, iterate.problem
@@ -188,6 +204,7 @@ class SecurityPasses:
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         elif descent and descent.curvature:
             damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)
+        damping = self._choose_retreat(iterate, screening) or damping
         self._correction_count += bool(len(screening.state.outage))
         if (previous := iterate.problem.security) and len(previous.rows) and (not descent or descent.keeps_cuts):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)

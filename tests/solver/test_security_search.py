@@ -1,0 +1,55 @@
+"""The descents of a small secured solve, and its retreat from collapses."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tdopf.model.security import SecurityPolicy
+from tdopf.solver.master.security_search import Beginning, Descent, PassResult, continue_descent
+from tdopf.solver.options import SecurityOptions
+from tdopf.solver.transmission_only import solve_transmission
+from testbed.security import NetworkScreening, evaluate_security, solve_secured
+from tests.support.transmission_networks import create_network
+
+OPTIONS = SecurityOptions()
+UNSETTLED = PassResult(100.0, np.zeros(2), False, 0.0, 0.01, has_binding_rows=True, has_binding_cuts=False)
+SETTLED = UNSETTLED._replace(is_settled=True)
+
+
+def test_pass_that_raises_the_cost_is_damped_toward_the_cheaper_one():
+    first = continue_descent(Descent(), UNSETTLED, OPTIONS)
+    second = continue_descent(first, UNSETTLED._replace(cost=150.0, output=np.array([3.0, 4.0])), OPTIONS)
+    assert (first.curvature, second.cost, second.center.tolist()) == (0.0, 100.0, [0.0, 0.0])
+    assert second.curvature == pytest.approx(OPTIONS.secant_damping * 50 / 25)
+    third = continue_descent(second, SETTLED._replace(cost=90.0), OPTIONS)
+    assert (third.beginning, third.cost) == (Beginning.PRESENT_ROWS, 90.0)
+    assert third.curvature < second.curvature
+
+
+def test_settled_descents_drop_the_cuts_and_then_try_inexact_rows():
+    descent, plans = Descent(), []
+    while descent := continue_descent(descent, SETTLED._replace(has_binding_cuts=True), OPTIONS):
+        plans.append((descent.keeps_cuts, descent.has_exact_rows(OPTIONS)))
+    assert plans == [(False, True), (True, False), (True, False), (True, True)]
+    assert continue_descent(Descent(), SETTLED._replace(has_binding_rows=False), OPTIONS) is None
+
+
+def test_dispatch_retreats_from_collapses_that_the_reserve_does_not_prevent(monkeypatch):
+    network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
+    plain, screen_outages = solve_transmission(network).solution, NetworkScreening.screen_outages
+
+    def measure_redispatch(solution):
+        return abs(solution.generator_p_mw - plain.generator_p_mw).max()
+
+    limit_mw = 0.7 * measure_redispatch(solve_secured(network, policy)[0].solution)
+
+    def screen_with_collapses(task, point, query, *, may_be_final):
+        findings = screen_outages(task, point, query, may_be_final=may_be_final)
+        is_converged = (np.arange(len(query.outages)) >= 3) | (measure_redispatch(point.solution) < limit_mw)
+        return replace(findings, outages=replace(findings.outages, is_converged=is_converged))
+
+    monkeypatch.setattr(NetworkScreening, "screen_outages", screen_with_collapses)
+    solution = solve_secured(network, policy)[0].solution
+    assert measure_redispatch(solution) < limit_mw
+    assert evaluate_security(network, policy, solution).penalty < evaluate_security(network, policy, plain).penalty
