@@ -68,10 +68,19 @@ A second set, after those changes: `benchmarks.security intervals --count 10 --s
 
 ## The reactive reserve
 
-It costs up to 0.7% on small cases, so it applies only after a screening has more outages without a power flow than the plain optimum. It is no guarantee: `2736sp_k` had more than the plain optimum in 2 of 12
-intervals, and `179_goc` with rating A ends with 29 against 27. A collapse also hides its outage's excesses, which made a solution of `179_goc` with 213 collapses look cheap. The choice of the best solution now counts them.
+It costs up to 0.7% on small cases, so it applies only after a screening has more outages without a power flow than the plain optimum. A collapse also hides its outage's excesses, which made a solution of
+`179_goc` with 213 collapses look cheap, so the choice of the best solution counts them first. With the reserve alone, that network ended with 29 against 27 and an unpriced excess of 8%. A proximal term toward the
+last dispatch without further collapses gave 26 and none, at first weights of 0.03 and 0.3 $/h per MW²; at 3 it gave 27, and 70% more cost with penalties.
+
+## Descents
+
+With a fixed count of undamped passes, a variant of `case30` cycled at 7,226 $/h, and with 0.01 MW more load reached 2,188. Inexact rows alone gave 2,218, but left a variant of `case9` at 19,486 instead of 11,559.
+Small solves now try both, and damp a pass that raises the true cost. The first case ends at 2,170, and `5_pjm__api` 0.010% above its reference. On 35 random stressed cases of 5-39 buses,
+the mean cost fell by 0.07%, and the iterations rose from 46 to 102.
 
 ## Open
 
-A value after an outage is not always convex. The passes can then cycle or stop at a local minimum: a variant of `case30` ends at 7,226 $/h, and with 0.01 MW more load at 2,188.
-Not tried: a trust region on the true cost with rejected passes, the proximal term on small networks, and anchoring the dispatch at the last point at which a collapsed outage had a power flow.
+- In 5 of those 35 cases the dearest bus's price differed from a central difference by over 2%, and in 3 the costs of neighbouring loads differed by over 0.1%, at most 2.7%. That one descends a curved valley by 0.01%
+  per pass. Twice as many passes changed neither count. In `5_pjm__api` the prices differ from Ipopt's by up to 40%. The rows lack the curvature of the power flow after the outage; a quasi-Newton term was not tried.
+- Once the collapses rank before the cost, a solve that finds a dispatch without a collapse can cost three times as much as its neighbour that does not.
+- A single further collapse gets only the reserve: `2736sp_k` had one more than the plain optimum in 2 of 12 intervals, and `9241_pegase` in 2 of 4.

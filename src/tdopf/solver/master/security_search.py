@@ -1,7 +1,7 @@
 """The choice of a small solve's passes after convergence, as pure functions.
 
-A value after an outage is neither smooth nor convex. So the passes form *descents*, in which a proximal term grows until
-the true cost falls. A later descent begins with a change of the rows that can leave a local minimum.
+A value after an outage is neither smooth nor convex. So the passes form *descents*, in which a proximal term grows
+until the true cost falls. A later descent begins with a change of the rows that can leave a local minimum.
 """
 
 from enum import IntEnum
