@@ -35,6 +35,13 @@ names; [docs/](../docs) describes the present.
 - [Shedding load within one run](priced-shortages.md)
 - [Naming the cause of shed load](shedding-causes.md)
 - [A shortage took feeders beyond their emergency limits](emergency-limits-as-constraints.md)
+- [A feeder sheds its own load, and a short bus bounds its excesses](feeder-load-shedding.md)
+- [Decisions in the feeders instead of further runs](local-decisions.md)
+- [Deleting the ladder of stages](deleting-the-ladder.md)
+- [Screening every outage in SIMD lanes](fast-screening.md)
+- [Preventive N-1 rows in the master](security-rows.md)
+- [The release check of N-1 security](security-release-check.md)
+- [Reserves and interfaces](reserves-and-interfaces.md)
 
 ## Models and files
 
@@ -87,6 +94,10 @@ names; [docs/](../docs) describes the present.
 - [Upgrading one host at a time, and a worker that raises](rolling-upgrades.md)
 - [The web page's state, and the monitoring files](web-page.md)
 - [An identity for each machine](machine-identity.md)
+- [One read path, in one round trip](one-read-path.md)
+- [Finding a slow host, and moving the leaders away](slow-hosts.md)
+- [Serving from the only host that is left](lone-host.md)
+- [Growing a cluster while it serves](online-growth.md)
 
 ## Measurements and audits
 
@@ -135,6 +146,8 @@ Most of those that it listed as known issues are in the next section.
 - [A voter that had lost its vote gave one revision two contents](forgotten-vote-splits-configuration.md)
 - [Two assumptions about etcd](etcd-meta-pages-and-versions.md)
 - [Hosts that were rebuilt from the directories of `cluster init` revived the initial tokens](init-revives-tokens.md)
+- [Certificates expired silently](certificate-renewal.md)
+- [A single machine's results expired early in another cluster](clock-gaps-leave-with-the-grid.md)
 
 ## Bugs found in 09ab128
 
@@ -145,7 +158,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [open-solver-defects](open-solver-defects.md),
 [old-disk-images-and-late-host](old-disk-images-and-late-host.md),
 [marks-of-a-cut-off-group](marks-of-a-cut-off-group.md),
-[single-copy-warm-start](single-copy-warm-start.md),
 [old-gateway-confirms-withdrawal](old-gateway-confirms-withdrawal.md),
 [memory-per-blob](memory-per-blob.md),
 [overload-and-dropped-connections](overload-and-dropped-connections.md),
@@ -246,6 +258,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Coordinators and workers
 
+[single-copy-warm-start](single-copy-warm-start.md),
 [deleted-grid-settings-inherited](deleted-grid-settings-inherited.md),
 [deleted-grid-stays-loaded](deleted-grid-stays-loaded.md),
 [epoch-after-etcd-rollback](epoch-after-etcd-rollback.md),
