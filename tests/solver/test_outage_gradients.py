@@ -7,9 +7,9 @@ import pytest
 
 from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import SecurityPolicy
-from tdopf.solver.master.security import describe_rows
 from tdopf.solver.master.security_fitting import fit_rows
 from tdopf.solver.master.security_pairs import collect_pairs
+from tdopf.solver.master.security_screening import describe_rows
 from tdopf.solver.master.warm_start import decode_warm_start
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission.constraints.outages import list_row_values

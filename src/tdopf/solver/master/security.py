@@ -2,14 +2,11 @@
 
 from dataclasses import replace
 from itertools import count
-from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.model.contingency import OperatingPoint
-from tdopf.model.screening import ScreeningQuery
-from tdopf.model.security import OVERLOAD_THRESHOLD, SecurityPolicy, SecurityRows
+from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.security import OVERLOAD_THRESHOLD
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.interface import ConvergenceError, MasterResult, Operation
 from tdopf.solver.master.coupled import CoupledIterate
@@ -17,41 +14,35 @@ from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
 from tdopf.solver.master.security_fitting import add_cuts, correct_offsets, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
-    BINDING_SHARE,
-    Assessment,
     Pairs,
-    RowState,
-    assess_pairs,
     choose_exact_pairs,
-    collect_pairs,
     compute_backoff,
     select_row_pairs,
-    split_pairs,
 )
-from tdopf.solver.master.security_search import Descent, PassResult, continue_descent
+from tdopf.solver.master.security_screening import (
+    ScreenedIterate,
+    compute_tolerated_gap,
+    compute_true_cost,
+    describe_pass,
+    estimate_price_error,
+    has_only_exact_rows,
+    measure_work,
+    price_rows,
+    screen_iterate,
+)
+from tdopf.solver.master.security_search import Descent, continue_descent
 from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission.constraints.outages import (
-    OutageLimits,
     compute_excess_prices,
 )
 from tdopf.solver.transmission.constraints.security import SecurityModel
-from tdopf.solver.transmission.outage_rows import NO_ROWS, decode_voltage_monitors
-from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
-from tdopf.solver.transmission.report import build_solution
+from tdopf.solver.transmission.outage_rows import NO_ROWS
+from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.secondary_costs import Damping
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 SCREENING, SECURED = "screening", "secured"
-_PRICE_ACCURACY = 0.02  # Of the largest price.
-
-
-class _Screening(NamedTuple):
-    point: OperatingPoint
-    state: RowState
-    pairs: Pairs
-    assessment: Assessment
-    collapse_count: int  # Of the outages without a power flow.
 
 
 class SecurityPasses:
@@ -82,7 +73,7 @@ class SecurityPasses:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
         if not (self._coarse_count and _is_near_optimum(iterate)):
             return False
-        screening = _screen_iterate(iterate, self._task, may_be_final=False)
+        screening = screen_iterate(iterate, self._task, may_be_final=False)
         if not self._needs_revision(iterate, screening, self._options.unpriced_tolerance):
             self._coarse_count = 0
             if security := _correct_offsets(iterate, screening):
@@ -97,15 +88,15 @@ class SecurityPasses:
         """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
         options = replace(run.options, iteration_limit=self._options.iteration_limit)
         run = run._replace(options=options, revise=None, start_operation=Operation.RESTART)
-        best: tuple[CoupledIterate, _Screening] | None = None
-        is_small = _measure_work(iterate) <= self._options.gap_work and _has_only_exact_rows(iterate)
+        best: tuple[CoupledIterate, ScreenedIterate] | None = None
+        is_small = measure_work(iterate) <= self._options.gap_work and has_only_exact_rows(iterate)
         descent = Descent() if is_small and self._options.final_pass_limit else None
         for pass_count in count():
-            screening = _screen_iterate(iterate, self._task, may_be_final=True)
+            screening = screen_iterate(iterate, self._task, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, self._options.final_tolerance)
             if descent:
-                descent = continue_descent(descent, _describe_pass(iterate, screening, is_settled), self._options)
-                is_last = not descent or _measure_work(iterate) > self._options.search_work_limit
+                descent = continue_descent(descent, describe_pass(iterate, screening, is_settled), self._options)
+                is_last = not descent or measure_work(iterate) > self._options.search_work_limit
             else:
                 is_last = is_settled or pass_count == self._options.final_pass_limit
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
@@ -122,30 +113,30 @@ class SecurityPasses:
 
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
-        solution = replace(result.unpriced_solution, security_rows=_price_rows(iterate.point, self._task.policy))
+        solution = replace(result.unpriced_solution, security_rows=price_rows(iterate.point, self._task.policy))
         warm_start = attach_rows(result.warm_start, CarriedRows(self._final_rows, self._reserve))
         return replace(result, unpriced_solution=solution, warm_start=warm_start)
 
-    def _needs_revision(self, iterate: CoupledIterate, screening: _Screening, unpriced_tolerance: float) -> bool:
+    def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, unpriced_tolerance: float) -> bool:
         options, assessment = self._options, screening.assessment
         if self._task.policy.reactive_reserve_fraction:
             self._reserve = self._reserve.record_screening(screening.collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):
             return True
-        tolerated_gap = _compute_tolerated_gap(iterate)
+        tolerated_gap = compute_tolerated_gap(iterate)
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
     def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
         """Reactive power is almost free, so a pass can move it far beyond the range in which inexact rows hold."""
         options, problem = self._options, iterate.problem
         level = self._correction_count - options.undamped_pass_count
-        if level < 0 or _has_only_exact_rows(iterate):
+        if level < 0 or has_only_exact_rows(iterate):
             return None
         weight = min(options.first_damping * options.damping_growth**level, options.largest_damping)
         generation = iterate.master.generation
         return Damping(np.tile([0.0, weight * problem.network.base_mva**2, 0.0], len(generation)), generation.flatten())
 
-    def _choose_retreat(self, iterate: CoupledIterate, screening: _Screening) -> Damping | None:
+    def _choose_retreat(self, iterate: CoupledIterate, screening: ScreenedIterate) -> Damping | None:
         """Once the reserve has failed to prevent collapses, limit the distance from the last dispatch without them."""
         options, further_count = self._options, screening.collapse_count - self._reserve.tolerated_collapses
         if further_count <= 0:
@@ -162,18 +153,20 @@ class SecurityPasses:
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
         """In a large network, a row first gets a correction of its offset, which usually suffices."""
         options, problem = self._options, iterate.problem
-        if _has_only_exact_rows(iterate):
+        if has_only_exact_rows(iterate):
             return np.ones(len(pairs.outage), np.bool_)
         pairs = pairs._replace(error=pairs.error * (pairs.is_exact | (self._correction_count > 0)))
         price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
         count_limit = options.exact_work_limit // problem.bus_count
-        return choose_exact_pairs(pairs, price, _compute_tolerated_gap(iterate), count_limit, options)
+        return choose_exact_pairs(pairs, price, compute_tolerated_gap(iterate), count_limit, options)
 
-    def _rank_solution(self, iterate: CoupledIterate, screening: _Screening) -> tuple[bool, float, bool, int, float]:
+    def _rank_solution(
+        self, iterate: CoupledIterate, screening: ScreenedIterate
+    ) -> tuple[bool, float, bool, int, float]:
         """A smaller value is better. A collapse hides its outage's excesses, so it outweighs any cost."""
         assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
-        cost = _compute_true_cost(iterate, screening)
-        cost += self._options.price_preference * abs(cost) * _estimate_price_error(iterate, screening)
+        cost = compute_true_cost(iterate, screening)
+        cost += self._options.price_preference * abs(cost) * estimate_price_error(iterate, screening)
         further_collapses = max(screening.collapse_count - self._reserve.tolerated_collapses - 1, 0)
         return (
             is_unprotected,
@@ -183,7 +176,9 @@ class SecurityPasses:
             cost,
         )
 
-    def _repeat_run(self, iterate: CoupledIterate, run: Run, screening: _Screening, descent: Descent | None) -> Outcome:
+    def _repeat_run(
+        self, iterate: CoupledIterate, run: Run, screening: ScreenedIterate, descent: Descent | None
+    ) -> Outcome:
         try:
             self._apply_screening(iterate, screening, self._options.smallest_barrier, descent)
             complete_run(iterate, run)
@@ -192,7 +187,11 @@ class SecurityPasses:
         return iterate.path.record_stage(SECURED, Outcome.CONVERGED)
 
     def _apply_screening(
-        self, iterate: CoupledIterate, screening: _Screening, smallest_barrier: float, descent: Descent | None = None
+        self,
+        iterate: CoupledIterate,
+        screening: ScreenedIterate,
+        smallest_barrier: float,
+        descent: Descent | None = None,
     ) -> None:
         """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
@@ -214,7 +213,7 @@ class SecurityPasses:
         _continue_with_rows(iterate, security, barrier)
 
 
-def _correct_offsets(iterate: CoupledIterate, screening: _Screening) -> SecurityModel | None:
+def _correct_offsets(iterate: CoupledIterate, screening: ScreenedIterate) -> SecurityModel | None:
     """Return the model of ``iterate`` with the same rows, at the values of ``screening``, or None without rows."""
     if not (security := iterate.problem.security) or not len(security.rows):
         return None
@@ -233,54 +232,6 @@ def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrie
     iterate.screen_limits()
 
 
-def _compute_tolerated_gap(iterate: CoupledIterate) -> float:
-    """A further pass costs more in a larger problem, so the tolerance grows with the work that the solve has done."""
-    options, work = iterate.options.security, _measure_work(iterate)
-    relative_gap = min(options.relative_gap * max(work / options.gap_work, 1.0), options.largest_relative_gap)
-    return relative_gap * max(abs(iterate.compute_objective()), 1.0)
-
-
-def _compute_true_cost(iterate: CoupledIterate, screening: _Screening) -> float:
-    return iterate.compute_objective() - iterate.point.damping_cost + screening.assessment.hidden_penalty
-
-
-def _estimate_price_error(iterate: CoupledIterate, screening: _Screening) -> float:
-    """Return a value from 0 to 1 that grows with the proximal term's force, the gap and the share of inexact rows."""
-    state, security, options = screening.state, iterate.problem.security, iterate.options.security
-    error = float(state.price_share @ ~state.is_exact / (state.price_share.sum() or 1.0))
-    if security and (damping := security.damping):
-        force = iterate.cost_scale * abs(damping.curvature * (iterate.master.generation.ravel() - damping.center)).max()
-        error += force / (_PRICE_ACCURACY * abs(iterate.master.y).max() or 1.0)
-    return min(
-        error + screening.assessment.gap / (options.relative_gap * max(abs(iterate.compute_objective()), 1.0)), 1.0
-    )
-
-
-def _describe_pass(iterate: CoupledIterate, screening: _Screening, is_settled: bool) -> PassResult:
-    options, state, cost = iterate.options.security, screening.state, _compute_true_cost(iterate, screening)
-    is_binding, tolerated_gap = state.price_share > BINDING_SHARE, options.descent_gap * max(abs(cost), 1.0)
-    is_settled &= screening.assessment.gap + iterate.point.damping_cost <= tolerated_gap
-    output = (iterate.master.generation * [1.0, 1.0, 0.0]).ravel()
-    return PassResult(
-        cost,
-        output,
-        is_settled,
-        iterate.point.damping_cost,
-        tolerated_gap,
-        bool(is_binding.any()),
-        bool(is_binding[state.is_cut].any()),
-    )
-
-
-def _has_only_exact_rows(iterate: CoupledIterate) -> bool:
-    return iterate.problem.bus_count <= iterate.options.security.exact_bus_limit
-
-
-def _measure_work(iterate: CoupledIterate) -> int:
-    size = iterate.problem.bus_count + iterate.options.security.buses_per_feeder * len(iterate.replies)
-    return iterate.iteration_count * size
-
-
 def _has_reserve(iterate: CoupledIterate) -> bool:
     return bool(iterate.problem.security and iterate.problem.security.has_reactive_reserve)
 
@@ -292,63 +243,3 @@ def _is_near_optimum(iterate: CoupledIterate) -> bool:
     is_balanced &= residuals.primal <= options.security.coarse_primal_pu
     is_matched = max(residuals.relative_mismatch, residuals.dual) <= options.rounding_mismatch
     return is_matched and (is_balanced or iterate.barrier <= options.rounding_barrier)
-
-
-def _screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final: bool) -> _Screening:
-    options, network = iterate.options.security, iterate.problem.network
-    state = describe_rows(iterate.point, task.policy)
-    point = task.create_point(build_solution(iterate.problem, iterate.master, *iterate.power.T.copy()))
-    terminal_pairs, bus_pairs = split_pairs(2 * len(network.branches.from_index), state)
-    query = ScreeningQuery(
-        task.outages,
-        listed_overload=np.inf,
-        listed_voltage_excess_pu=np.inf,
-        candidate_overload=-options.candidate_flow_distance,
-        candidate_voltage_excess_pu=-options.candidate_voltage_distance_pu,
-        candidate_count=options.new_row_count,
-        watched_terminals=np.unique(terminal_pairs, axis=0),
-        watched_buses=np.unique(bus_pairs, axis=0),
-    )
-    findings = task.screen_outages(point, query, may_be_final=may_be_final)
-    pairs = collect_pairs(point.network, findings, state)
-    assessment = assess_pairs(
-        pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1), options.error_weight
-    )
-    return _Screening(point, state, pairs, assessment, int(np.count_nonzero(~findings.outages.is_converged)))
-
-
-def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
-    if not (families := point.constraints.list_families(OutageLimits)):
-        return RowState(
-            NO_ROWS.outage,
-            NO_ROWS.monitor,
-            NO_ROWS.offset,
-            NO_ROWS.limit,
-            NO_ROWS.limit,
-            NO_ROWS.is_exact,
-            NO_ROWS.is_exact,
-        )
-    (family, indices), problem = families[0], point.problem
-    rows, price = family.rows, compute_excess_prices(problem.network, policy, family.rows.monitor >> 1)
-    limit = rows.limit + rows.limit_slope * point.iterate.x[family.voltage_variable]
-    share = point.iterate.z[indices] / (problem.cost_scale * price)
-    return RowState(rows.outage, rows.monitor, family.values, limit, share, rows.slot > 0, rows.is_exact)
-
-
-def _price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
-    state, terminal_count = describe_rows(point, policy), len(point.formulation.terminal_bus)
-    (terminal_pairs, bus_pairs), is_flow = split_pairs(terminal_count, state), state.monitor < terminal_count
-    sign = decode_voltage_monitors(terminal_count, state.monitor[~is_flow])[1]
-    terminal_price = policy.overload_price_per_mvah * state.price_share[is_flow]
-    bus_price = sign * policy.voltage_price_per_pu_h * state.price_share[~is_flow]
-    security = point.problem.security
-    return SecurityRows(
-        *_merge_cuts(terminal_pairs, terminal_price),
-        *_merge_cuts(bus_pairs, bus_price),
-        bool(security and security.has_reactive_reserve),
-    )
-
-
-def _merge_cuts(pairs: IntegerArray, price: FloatArray) -> tuple[IntegerArray, FloatArray]:
-    distinct, owner = np.unique(pairs, axis=0, return_inverse=True)
-    return distinct, np.bincount(owner, price, len(distinct)).astype(float)

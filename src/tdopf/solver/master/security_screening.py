@@ -1,0 +1,147 @@
+"""The screening of an iterate, and what it shows about the cost, the prices and the rows."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.contingency import OperatingPoint
+from tdopf.model.screening import ScreeningQuery
+from tdopf.model.security import SecurityPolicy, SecurityRows
+from tdopf.model.security_task import SecurityTask
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.security_pairs import (
+    BINDING_SHARE,
+    Assessment,
+    Pairs,
+    RowState,
+    assess_pairs,
+    collect_pairs,
+    split_pairs,
+)
+from tdopf.solver.master.security_search import PassResult
+from tdopf.solver.transmission.constraints.outages import (
+    OutageLimits,
+    compute_excess_prices,
+)
+from tdopf.solver.transmission.outage_rows import NO_ROWS, decode_voltage_monitors
+from tdopf.solver.transmission.problem import MasterPoint
+from tdopf.solver.transmission.report import build_solution
+
+_PRICE_ACCURACY = 0.02  # Of the largest price.
+
+
+class ScreenedIterate(NamedTuple):
+    point: OperatingPoint
+    state: RowState
+    pairs: Pairs
+    assessment: Assessment
+    collapse_count: int  # Of the outages without a power flow.
+
+
+def screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final: bool) -> ScreenedIterate:
+    options, network = iterate.options.security, iterate.problem.network
+    state = describe_rows(iterate.point, task.policy)
+    point = task.create_point(build_solution(iterate.problem, iterate.master, *iterate.power.T.copy()))
+    terminal_pairs, bus_pairs = split_pairs(2 * len(network.branches.from_index), state)
+    query = ScreeningQuery(
+        task.outages,
+        listed_overload=np.inf,
+        listed_voltage_excess_pu=np.inf,
+        candidate_overload=-options.candidate_flow_distance,
+        candidate_voltage_excess_pu=-options.candidate_voltage_distance_pu,
+        candidate_count=options.new_row_count,
+        watched_terminals=np.unique(terminal_pairs, axis=0),
+        watched_buses=np.unique(bus_pairs, axis=0),
+    )
+    findings = task.screen_outages(point, query, may_be_final=may_be_final)
+    pairs = collect_pairs(point.network, findings, state)
+    assessment = assess_pairs(
+        pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1), options.error_weight
+    )
+    return ScreenedIterate(point, state, pairs, assessment, int(np.count_nonzero(~findings.outages.is_converged)))
+
+
+def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
+    if not (families := point.constraints.list_families(OutageLimits)):
+        return RowState(
+            NO_ROWS.outage,
+            NO_ROWS.monitor,
+            NO_ROWS.offset,
+            NO_ROWS.limit,
+            NO_ROWS.limit,
+            NO_ROWS.is_exact,
+            NO_ROWS.is_exact,
+        )
+    (family, indices), problem = families[0], point.problem
+    rows, price = family.rows, compute_excess_prices(problem.network, policy, family.rows.monitor >> 1)
+    limit = rows.limit + rows.limit_slope * point.iterate.x[family.voltage_variable]
+    share = point.iterate.z[indices] / (problem.cost_scale * price)
+    return RowState(rows.outage, rows.monitor, family.values, limit, share, rows.slot > 0, rows.is_exact)
+
+
+def price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
+    state, terminal_count = describe_rows(point, policy), len(point.formulation.terminal_bus)
+    (terminal_pairs, bus_pairs), is_flow = split_pairs(terminal_count, state), state.monitor < terminal_count
+    sign = decode_voltage_monitors(terminal_count, state.monitor[~is_flow])[1]
+    terminal_price = policy.overload_price_per_mvah * state.price_share[is_flow]
+    bus_price = sign * policy.voltage_price_per_pu_h * state.price_share[~is_flow]
+    security = point.problem.security
+    return SecurityRows(
+        *_merge_cuts(terminal_pairs, terminal_price),
+        *_merge_cuts(bus_pairs, bus_price),
+        bool(security and security.has_reactive_reserve),
+    )
+
+
+def _merge_cuts(pairs: IntegerArray, price: FloatArray) -> tuple[IntegerArray, FloatArray]:
+    distinct, owner = np.unique(pairs, axis=0, return_inverse=True)
+    return distinct, np.bincount(owner, price, len(distinct)).astype(float)
+
+
+def compute_tolerated_gap(iterate: CoupledIterate) -> float:
+    """A further pass costs more in a larger problem, so the tolerance grows with the work that the solve has done."""
+    options, work = iterate.options.security, measure_work(iterate)
+    relative_gap = min(options.relative_gap * max(work / options.gap_work, 1.0), options.largest_relative_gap)
+    return relative_gap * max(abs(iterate.compute_objective()), 1.0)
+
+
+def compute_true_cost(iterate: CoupledIterate, screening: ScreenedIterate) -> float:
+    return iterate.compute_objective() - iterate.point.damping_cost + screening.assessment.hidden_penalty
+
+
+def estimate_price_error(iterate: CoupledIterate, screening: ScreenedIterate) -> float:
+    """Return a value from 0 to 1 that grows with the proximal term's force, the gap and the share of inexact rows."""
+    state, security, options = screening.state, iterate.problem.security, iterate.options.security
+    error = float(state.price_share @ ~state.is_exact / (state.price_share.sum() or 1.0))
+    if security and (damping := security.damping):
+        force = iterate.cost_scale * abs(damping.curvature * (iterate.master.generation.ravel() - damping.center)).max()
+        error += force / (_PRICE_ACCURACY * abs(iterate.master.y).max() or 1.0)
+    return min(
+        error + screening.assessment.gap / (options.relative_gap * max(abs(iterate.compute_objective()), 1.0)), 1.0
+    )
+
+
+def describe_pass(iterate: CoupledIterate, screening: ScreenedIterate, is_settled: bool) -> PassResult:
+    options, state, cost = iterate.options.security, screening.state, compute_true_cost(iterate, screening)
+    is_binding, tolerated_gap = state.price_share > BINDING_SHARE, options.descent_gap * max(abs(cost), 1.0)
+    is_settled &= screening.assessment.gap + iterate.point.damping_cost <= tolerated_gap
+    output = (iterate.master.generation * [1.0, 1.0, 0.0]).ravel()
+    return PassResult(
+        cost,
+        output,
+        is_settled,
+        iterate.point.damping_cost,
+        tolerated_gap,
+        bool(is_binding.any()),
+        bool(is_binding[state.is_cut].any()),
+    )
+
+
+def has_only_exact_rows(iterate: CoupledIterate) -> bool:
+    return iterate.problem.bus_count <= iterate.options.security.exact_bus_limit
+
+
+def measure_work(iterate: CoupledIterate) -> int:
+    size = iterate.problem.bus_count + iterate.options.security.buses_per_feeder * len(iterate.replies)
+    return iterate.iteration_count * size
