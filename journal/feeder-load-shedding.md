@@ -65,6 +65,8 @@ Each is one run on a busy machine.
 |---|---|---|
 | `real_day --as-found --local --feeders 100 --seed 4411 --hours 18.5-20.5`, which has no shortage | 24 of 24; warm iterations p50 15, at most 39 | 24 of 24; 14, at most 57 |
 | Four intervals of that grid with a fifth of the units out | 30, 13, 13 and 15 iterations; 2,592, 1,458, 684 and 161 MW shed | 29, 17, 18 and 17; 2,595, 1,468, 691 and 164 MW, of which 54-191 MW in 43-82 feeders. These relieve their own excesses too |
+| `stressed_feeders --seeds 5000 5100`, with the release | Not run | 11 seeds break a rule. In 8, a feeder meets its limits at 1 pu and the network cannot give that, so the case is `infeasible` without `[shortage]`, as before this change; the release publishes them. One has another local minimum between two excesses, one sheds 4 W, and two cost 0.004% and 0.1% more than Ipopt's |
+| `shortages --seed 4431 --max-buses 300`, which has no feeders | 22 of 26 new shortages published | The same, with the same iterations |
 | `degraded_optimality`, seeds 4420-4429 | 10 of 10 | 10 of 10, within 10⁻⁸ |
 | `real_day --as-found --local --feeders 2400 --seed 4111 --hours 19.4-20` | Not run | 7 of 7; warm iterations 13-47. The cold one shed 0.05 MW, and spent 79 of its 135 iterations in `without_shedding` |
 

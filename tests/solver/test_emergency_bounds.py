@@ -147,8 +147,10 @@ def test_shortage_does_not_raise_an_unavoidable_overload(tmp_path, settings):
         ordinary, draw_mw = find_worst_row(files, "current_max"), read_rows(files, "boundaries.parquet")[0]["p_mw"]
         files, deficit_mw = solve_load(solver, CAPACITY_MW - draw_mw + 0.4)
     assert deficit_mw > (0.1 if settings else 0.2)  # Shedding the constant power lets the tap fall further.
-    if files:  # The margin is relative to the current at the bus voltage of the shortage, which is 1e-4 pu lower.
-        assert find_worst_row(files, "current_max")["value"] <= ordinary["value"] * (1.0002 + ALLOWANCE_RELATIVE_MARGIN)
+    if files:  # The current can rest on its bound, whose margin is relative to the standalone solve's current.
+        assert find_worst_row(files, "current_max")["value"] <= ordinary["value"] * (
+            1.00005 + ALLOWANCE_RELATIVE_MARGIN
+        )
 
 
 def create_shared_bus_grid(directory, feeders, resistance_pu=0.0, **settings):
