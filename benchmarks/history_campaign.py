@@ -13,6 +13,7 @@ from pathlib import Path
 
 from testbed.history.campaign import run_campaign
 from testbed.history.coverage import find_coverage_gaps
+from testbed.history.faults import SLOW_FAULTS, Scenario
 
 
 def main() -> None:
@@ -22,10 +23,11 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault is injected")
     parser.add_argument("--hosts", type=int, choices=(3, 5), default=3, help="each has a replica")
     parser.add_argument("--sites", action="store_true", help="five hosts: two sites and a witness")
+    parser.add_argument("--slow", choices=list(SLOW_FAULTS), help="inject only a slow link or disk")
     options = parser.parse_args()
-    host_count = 5 if options.sites else options.hosts
+    scenario = Scenario(5 if options.sites else options.hosts, options.sites, options.slow)
     options.output_directory.mkdir(parents=True)
-    report = run_campaign(options.output_directory.resolve(), options.seed, options.rounds, host_count, options.sites)
+    report = run_campaign(options.output_directory.resolve(), options.seed, scenario, options.rounds)
     gaps = list(find_coverage_gaps(report))
     summary = {
         "status_codes": Counter(str(event.status_code) for events in report.events.values() for event in events),

@@ -3,7 +3,8 @@
 Faults end on progress, not after a time: a minority's lasts until every workload has run one whole cycle within it,
 and a majority's until every gateway has failed to serve. A slow machine therefore runs longer, and covers the same.
 With five hosts, a second one is paused during each fault of one host. Those can also be two sites and a witness, of
-which a whole site is cut off or erased. While one host's clock is wrong, another has a slow link or disk.
+which a whole site is cut off or erased. A slow link or disk, while another host's clock is wrong, has a campaign of
+its own.
 """
 
 import random
@@ -29,7 +30,7 @@ from testbed.history import faults, workloads
 from testbed.history.backups import Backup, check_restoration, try_backup
 from testbed.history.checker import collect_messages
 from testbed.history.events import Event, History, Operation
-from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault, pause_host
+from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault, Scenario, pause_host
 from testbed.history.local_audit import LocalAudit
 from testbed.history.recorder import Recorder, StudyRecorder
 from testbed.history.study_checks import find_study_violations
@@ -62,7 +63,7 @@ class CampaignReport:
     faults: list[Fault]
     backups: list[Backup]
     urls: list[str]
-    has_sites: bool = False
+    scenario: Scenario
 
 
 class _Client:
@@ -141,9 +142,9 @@ class _Campaign:
         for future in futures:
             future.result()
 
-    def inject_faults(self) -> None:
+    def inject_faults(self, scenario: Scenario) -> None:
         """Inject each kind of fault once, in random order, on the host of a random grid's leader."""
-        injectors = list(faults.select_faults(self._deployment.config.has_several_sites).items())
+        injectors = list(scenario.select_faults().items())
         self._generator.shuffle(injectors)
         for name, inject_fault in injectors:
             audit = self.workloads[self._generator.choice(["forecasts", "corrections", "retention", "tokens"])].audit
@@ -153,8 +154,8 @@ class _Campaign:
             with ExitStack() as stack:
                 peer_names = sorted(self._deployment.network.addresses.keys() - {host_name})
                 has_spare_host, observe_slow_host = len(peer_names) >= 4, None
-                resource, slow_down_host = faults.SLOW_FAULTS.get(name, (None, None))
-                if resource and slow_down_host:
+                if resource := scenario.slow_resource:
+                    _, slow_down_host = faults.SLOW_FAULTS[resource]
                     peer_names.remove(slow_name := faults.choose_slow_host(self._deployment, host_name))
                     stack.enter_context(slow_down_host(self._deployment, slow_name))
                     observe_slow_host = partial(faults.observe_slow_host, self._deployment, slow_name, resource)
@@ -231,12 +232,10 @@ def _enable_clock_faults() -> Iterator[None]:
         yield
 
 
-def run_campaign(
-    directory: Path, seed: int, round_count: int = 1, host_count: int = 3, has_sites: bool = False
-) -> CampaignReport:
-    """Inject every kind of fault ``round_count`` times. The histories and the logs remain in ``directory``."""
-    host_names = string.ascii_lowercase[:host_count]
-    options = {"sites": SITES, "witness_name": WITNESS_NAME} if has_sites else {}
+def run_campaign(directory: Path, seed: int, scenario: Scenario, round_count: int = 1) -> CampaignReport:
+    """Inject each fault of ``scenario`` ``round_count`` times. The histories and the logs remain in ``directory``."""
+    host_names = string.ascii_lowercase[: scenario.host_count]
+    options = {"sites": SITES, "witness_name": WITNESS_NAME} if scenario.has_sites else {}
     with (
         _enable_clock_faults(),
         create_network(host_names) as network,
@@ -246,7 +245,7 @@ def run_campaign(
         campaign = _Campaign(deployment, directory, seed)
         with campaign.run_clients():
             for _ in range(round_count):
-                campaign.inject_faults()
+                campaign.inject_faults(scenario)
 
         audits = {name: workload.audit for name, workload in campaign.workloads.items()}
         recorders = {**audits, "studies": campaign.studies.recorder}
@@ -267,5 +266,5 @@ def run_campaign(
         (f"{name}/restoration", check_restoration(events[name], restored_events[name], backup)) for name in recorders
     )
     return CampaignReport(
-        violations, events, restored_events, campaign.faults, campaign.backups, deployment.urls, has_sites
+        violations, events, restored_events, campaign.faults, campaign.backups, deployment.urls, scenario
     )

@@ -2,11 +2,10 @@
 
 from collections.abc import Iterator
 
-from tdopf.cluster.runtime.slow_hosts import RESOURCES
 from testbed.history.admin_checks import partition_by_revocation
 from testbed.history.campaign import CampaignReport
 from testbed.history.events import Event, Operation, split_case_id
-from testbed.history.faults import MAJORITY_FAULTS, SITE_FAULTS, SLOW_HOST_OUTCOMES, Fault, select_faults
+from testbed.history.faults import MAJORITY_FAULTS, SITE_FAULTS, SLOW_HOST_OUTCOMES, Fault
 
 _OUTCOMES_IN_EACH_MINORITY_FAULT = {
     "forecasts": {"status published"},
@@ -59,12 +58,12 @@ def _find_fault_gaps(report: CampaignReport, fault: Fault) -> Iterator[str]:
 
 
 def find_coverage_gaps(report: CampaignReport) -> Iterator[str]:
-    missing_faults = select_faults(report.has_sites).keys() - {fault.name for fault in report.faults}
+    missing_faults = report.scenario.select_faults().keys() - {fault.name for fault in report.faults}
     yield from (f"{name} was not injected" for name in sorted(missing_faults))
-    missing_resources = set(RESOURCES) - {fault.slow_resource for fault in report.faults}
-    yield from (f"no {resource} was slow" for resource in sorted(missing_resources))
     for fault in report.faults:
         yield from (f"during {fault.name} at {fault.started}: {gap}" for gap in _find_fault_gaps(report, fault))
+    if report.scenario.slow_resource:  # The remaining outcomes are rare, and need the duration of all faults.
+        return
     for name, expected in _OUTCOMES_IN_CAMPAIGN.items():
         yield from (f"{name} has no {outcome}" for outcome in sorted(expected - _collect_outcomes(report.events[name])))
 

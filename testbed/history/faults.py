@@ -156,19 +156,30 @@ MINORITY_FAULTS: dict[str, Injector] = {
 # In a cluster with sites, each replaces the fault of one host with the same verb.
 SITE_FAULTS: dict[str, Injector] = {"isolate_site": isolate_site, "erase_site": erase_site}
 MAJORITY_FAULTS: dict[str, Injector] = {"isolate_all_hosts": isolate_all_hosts, "kill_all_hosts": kill_all_hosts}
-# Each slows a second host during the named fault, which costs a majority nothing, so that the campaign gets no longer.
+# By resource: the fault of the leader's host, which costs a majority nothing, and what slows a second host during it.
 SLOW_FAULTS: dict[str, tuple[str, Injector]] = {
-    "fast_clock": ("link", slow_down_link),
-    "slow_clock": ("disk", slow_down_disk),
+    "link": ("fast_clock", slow_down_link),
+    "disk": ("slow_clock", slow_down_disk),
 }
 SLOW_HOST_OUTCOMES = frozenset({"named by health", "etcd led elsewhere", "grids led elsewhere"})
 
 
-def select_faults(has_sites: bool) -> dict[str, Injector]:
-    injectors = {}
-    for name, inject_fault in (MINORITY_FAULTS | MAJORITY_FAULTS).items():
-        site_name = name.replace("_host", "_site")
-        injectors |= (
-            {site_name: SITE_FAULTS[site_name]} if has_sites and site_name in SITE_FAULTS else {name: inject_fault}
-        )
-    return injectors
+@dataclass(frozen=True)
+class Scenario:
+    """The hosts and the faults of one campaign."""
+
+    host_count: int = 3
+    has_sites: bool = False  # Five hosts are then two sites and a witness.
+    # A key of SLOW_FAULTS, which is then the only fault. Its cycles take several times as long as another fault's.
+    slow_resource: str | None = None
+
+    def select_faults(self) -> dict[str, Injector]:
+        if self.slow_resource:
+            name, _ = SLOW_FAULTS[self.slow_resource]
+            return {name: MINORITY_FAULTS[name]}
+        injectors = {}
+        for name, inject_fault in (MINORITY_FAULTS | MAJORITY_FAULTS).items():
+            site_name = name.replace("_host", "_site")
+            is_replaced = self.has_sites and site_name in SITE_FAULTS
+            injectors |= {site_name: SITE_FAULTS[site_name]} if is_replaced else {name: inject_fault}
+        return injectors

@@ -7,6 +7,7 @@ import pytest
 
 from testbed.history.campaign import run_campaign
 from testbed.history.coverage import find_coverage_gaps
+from testbed.history.faults import Scenario
 
 SEED = 1
 
@@ -17,7 +18,7 @@ pytestmark = pytest.mark.skipif(
 
 @pytest.fixture(scope="module")
 def report(tmp_path_factory):
-    return run_campaign(tmp_path_factory.mktemp("campaign"), SEED)
+    return run_campaign(tmp_path_factory.mktemp("campaign"), SEED, Scenario())
 
 
 def test_guarantees_hold_under_partitions_and_host_failures(report):
