@@ -68,9 +68,8 @@ async def submit_forecast(
     Replies once the table is validated and on a majority of the storage nodes. The same bytes again give the same case.
     Other bytes for that time, or a time older than the newest accepted one, give 409.
     """
-    received_at = await CLUSTER_CLOCK.confirm_time()
     forecast_time, revision = parse_revision(time)
-    record = await gateway.catalog.get_grid(grid)
+    received_at, record = await asyncio.gather(CLUSTER_CLOCK.confirm_time(), gateway.catalog.get_grid(grid))
     _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
     plan = await gateway.catalog.plan_submission(record, forecast_time, revision)
     if get_work_class() is WorkClass.PRIORITY and plan.new_revision is not None:
