@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.messages import LOCATE_BLOBS, MAX_WRITE_BYTES, REPAIR_BLOB, StorageUnavailableError
 from tdopf.cluster.storage.replica_group import ReplicaGroup
+from tdopf.cluster.storage.sweep import DigestSet
 from tdopf.cluster.supervisor import operations
 from tdopf.cluster.supervisor.config_changes import update_config
 from testbed.cluster import wait_until_async
@@ -80,6 +81,18 @@ async def test_writer_waits_for_a_silent_site_once_and_then_stops_using_the_witn
     with suspend_nodes(cluster, [WITNESS]):
         await group.put(os.urandom(10), witness_delay_seconds=60)
     assert not await has_blob(context, WITNESS, await group.put(os.urandom(10), witness_delay_seconds=60))
+
+
+async def test_old_disk_copies_a_blob_that_was_saved_again_after_its_deletion(cluster, context):
+    group, data, east = create_group(context), os.urandom(10), cluster.get_host("a")
+    ref = await group.put(data, witness_delay_seconds=60)
+    await (await context.blobs.begin_sweep(0.0)).delete_unreferenced(DigestSet())
+    image = east.copy_disk(EAST)
+    await group.put(data, witness_delay_seconds=60)
+    cluster.stop_node(EAST)
+    east.restore_disk(EAST, image)
+    cluster.start_node(EAST)
+    assert cluster.run(lambda new_context: has_blob(new_context, EAST, ref))
 
 
 async def test_one_site_alone_saves_nothing(cluster, context):

@@ -161,13 +161,25 @@ async def run_storage(context: NodeContext) -> None:
     def is_witness() -> bool:
         return context.config.witness_name == context.node.host
 
+    def count_witness_peers() -> int:
+        nodes = context.config.storage_groups[context.node.storage_group]
+        return sum(node.host == context.config.witness_name != context.node.host for node in nodes)
+
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
     store = BlobStore(context.data_directory, settings.min_free_bytes)
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
     repairer = Repairer(
-        store, committer, marks, context.rpc, get_peers, context.data_directory, is_witness, context.rank_address
+        store,
+        committer,
+        marks,
+        context.rpc,
+        get_peers,
+        context.data_directory,
+        is_witness,
+        context.rank_address,
+        count_witness_peers,
     )
     group = ReplicaGroup(context.directory.get_config, context.node.storage_group, context.rpc)
     has_etcd_quorum = partial(is_etcd_authoritative, context)

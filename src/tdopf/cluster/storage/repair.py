@@ -63,6 +63,7 @@ class Repairer:
         directory: Path,
         is_witness: Callable[[], bool] = lambda: False,
         rank_address: Callable[[Address], int] = lambda _: 0,
+        count_witness_peers: Callable[[], int] = lambda: 0,
     ) -> None:
         self._store = store
         self._committer = committer
@@ -70,6 +71,7 @@ class Repairer:
         self._get_peers = get_peers
         self._is_witness = is_witness
         self._was_witness = False
+        self._count_witness_peers = count_witness_peers
         self._reader = BlobReader(rpc, rank_address)
         self._directory = directory
         # Whether it has every blob that it acknowledged. After an empty start, a restart must not make that true.
@@ -162,7 +164,8 @@ class Repairer:
 
         Return the peers that answered throughout, and False if only the others can tell whether some blob is garbage.
         """
-        majority, is_conclusive = compute_majority(len(peers) + 1), True
+        # A witness may have deleted a saved blob that this replica has lost since, so it counts as a holder.
+        majority, is_conclusive = compute_majority(len(peers) + 1) - self._count_witness_peers(), True
         checksums = await self._rpc.gather_replies(peers, GET_BUCKET_CHECKSUMS, None, REQUEST_TIMEOUT_SECONDS)
         was_witness, self._was_witness = self._was_witness, self._is_witness()
         if self._was_witness:
