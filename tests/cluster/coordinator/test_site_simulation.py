@@ -10,7 +10,6 @@ from tdopf.cluster.coordinator.replication import replicator
 from tests.support.simulated_cluster import SimulatedCluster, SimulatedLeader, replace_numerics, run_at_round, simulate
 
 EAST, WEST = ({f"worker-{index}" for index in range(8) if index % 2 == parity} for parity in (0, 1))
-ROUND_TRIP_SECONDS = 0.08
 
 
 @pytest.fixture(autouse=True)
@@ -21,14 +20,15 @@ def use_hashing_solver(monkeypatch):
 class TwoSiteCluster(SimulatedCluster):
     """The leader is in the default site, with the workers of ``EAST``."""
 
-    def __init__(self, **options):
+    def __init__(self, round_trip_seconds=0.08, **options):
+        self.round_trip_seconds = round_trip_seconds
         super().__init__(worker_count=8, domain_count=4, **options)
         hosts = [HostConfig(f"host-{index}", "host", index + 1) for index in range(4)]
         self.config = replace(self.config, hosts=(*hosts[::2], *(replace(host, site="west") for host in hosts[1::2])))
 
     async def _answer_request(self, node, method, request, call):
         if node in map(self.workers.get, WEST):
-            await asyncio.sleep(ROUND_TRIP_SECONDS)
+            await asyncio.sleep(self.round_trip_seconds)
         await super()._answer_request(node, method, request, call)
 
 
@@ -53,6 +53,15 @@ async def test_distant_site_solves_only_if_the_work_outweighs_its_round_trip(
     assert {primary for primary, _ in leader.placement.values()} == (EAST | WEST if uses_west else EAST)
     assert all((primary in EAST) != (standby in EAST) for primary, standby in leader.placement.values())
     assert not any(audit.hedged_request_count for audit in first.audits)
+
+
+@simulate
+async def test_distant_site_is_not_silent():
+    _, leader, _ = await start_warm_sites(round_trip_seconds=0.3)
+    changes = []
+    leader.membership.silence_listeners[lambda: changes.append(leader.membership.silent_domains)] = None
+    await leader.solve_case()
+    assert changes == []
 
 
 @pytest.mark.parametrize("round_index", [0, 4, 8])

@@ -34,6 +34,13 @@ async def monitor_domains(membership: Membership, rpc: RpcClient) -> None:
     """
     domains: dict[str, list[Probe]] = {}
     unanswered_counts: Counter[str] = Counter()
+    # A distant site's first reply takes a round trip longer. The later ones follow at the interval of the probes.
+    config, delays = membership.config, membership.measure_site_delays()
+    limits = {
+        node.failure_domain: _UNANSWERED_PROBE_LIMIT + round(delays[site] / _PROBE_INTERVAL_SECONDS)
+        for node in (config.nodes if delays else ())
+        if (site := config.get_site(node)) in delays
+    }
 
     def record_reply(domain: str, call: asyncio.Future[Any]) -> None:
         if not call.exception():
@@ -51,7 +58,11 @@ async def monitor_domains(membership: Membership, rpc: RpcClient) -> None:
                 call = rpc.call(address, method, None, timeout=_PROBE_TIMEOUT_SECONDS)
                 call.add_done_callback(partial(record_reply, domain))
             await asyncio.sleep(max(_PROBE_INTERVAL_SECONDS, len(domains) / _MAX_PROBES_PER_SECOND))
-            silent = {domain for domain, count in unanswered_counts.items() if count >= _UNANSWERED_PROBE_LIMIT}
+            silent = {
+                domain
+                for domain, count in unanswered_counts.items()
+                if count >= limits.get(domain, _UNANSWERED_PROBE_LIMIT)
+            }
             membership.suspect_storage_nodes(silent)
             # If most domains are silent, the fault is more likely on this side.
             membership.set_silent_domains(silent if len(silent) <= len(domains) / 2 else set())
