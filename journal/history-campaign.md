@@ -16,11 +16,12 @@ grid, with a reader on every gateway. Every earlier rule applies to each grid, a
 | Backups run throughout, and the last one from within a fault is restored | It has the same records and bytes, nothing later, and a stale `latest` |
 
 The faults are the isolation, pause and loss with its disks of a leader's host, its clock a day ahead or behind, one cut link, the isolation of all
-hosts, and the kill of all. With five hosts, a second one is paused during each minority's fault.
+hosts, and the kill of all. The five hosts are two sites and a witness: a whole site is isolated or erased, and a second host is paused during the other faults of a minority.
+A slow link (three hosts) and a slow disk (five, without sites) have campaigns of their own, in parallel: within the others, they took those past their timeout on a loaded machine.
 A minority's fault lasts until every workload has run a whole cycle within it, so a slow machine covers as much as a fast one.
 `coverage.py` checks that it did.
 
-**Tests.** In `tests/cluster/history/`, `test_partition_campaign.py` and `test_five_host_campaign.py` run one seed each. `test_rules.py` and `test_checker.py` plant a
+**Tests.** In `tests/cluster/history/`, each `test_*_campaign.py` runs one seed. `test_rules.py` and `test_checker.py` plant a
 violation of each rule, including a changed file that is read once. `python -m benchmarks.history_campaign` runs other seeds and lengths.
 The campaign found [one bug](unconfirmed-leader-keeps-its-lease.md).
 

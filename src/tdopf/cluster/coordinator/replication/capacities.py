@@ -19,7 +19,7 @@ _MIN_CAPACITY = 0.05
 MIN_PRIMARY_CAPACITY = 0.25
 _MAX_REDUCED_FRACTION = 1 / 3
 # The CPU time that one feeder node takes in a typical round. An estimate keeps the placement the same for every solve.
-ROUND_SECONDS_PER_NODE = 5e-7
+ROUND_SECONDS_PER_NODE = 2.5e-7
 
 
 def compute_slowdowns(rounds: Iterable[Mapping[str, float]]) -> dict[str, float]:
