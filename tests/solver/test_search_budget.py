@@ -14,6 +14,7 @@ from testbed.grids import write_grid_directory
 from tests.solver import test_load_jumps
 from tests.solver.test_degraded_results import set_limits
 from tests.solver.test_documented_costs import create_device_grid
+from tests.solver.test_emergency_bounds import create_tiny_feeder_grid
 from tests.solver.test_load_below_its_edge import CASE, SINGLE_LOAD_FEEDER
 
 
@@ -65,3 +66,19 @@ def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path):
     (run_count, is_omitted), (_, is_unlimited_cut_short) = solve_with_budget(0), solve_with_budget(10_000)
     assert is_omitted and not is_unlimited_cut_short
     assert solve_with_budget(run_count + 1) == (run_count + 1, True)
+
+
+def test_result_warns_if_the_budget_interrupts_the_run_without_shedding(tmp_path):
+    grid = create_tiny_feeder_grid(tmp_path, 275)
+    forecast = parse_forecast(b"element,p_mw\nbus.2,90\n", index_grid(grid))
+    options = replace(DEFAULT_OPTIONS, stall_limit=8)  # The search begins only if this many iterations remain.
+
+    def solve_with_budget(iteration_budget):
+        limited_options = replace(options, search_work_limit=iteration_budget)
+        summary = json.loads(solve_grid(grid, forecast, process_count=1, options=limited_options)["summary.json"])
+        return summary["solve_path"][-1], summary["master_iterations"], summary["warnings"]
+
+    stage, iteration_count, warnings = solve_with_budget(10_000)
+    assert stage.startswith("without_shedding") and not any("search budget" in warning for warning in warnings)
+    stage, _, warnings = solve_with_budget(iteration_count - 1)
+    assert stage.startswith("without_shedding") and any("search budget" in warning for warning in warnings)

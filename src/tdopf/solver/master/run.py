@@ -1,4 +1,4 @@
-"""A run from its start to the result: the central path, the second start and the refinements."""
+"""One run to an optimum, and the further runs that compare it with another dispatch or other supply voltages."""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -17,7 +17,7 @@ from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.recovery import has_new_negative_prices
-from tdopf.solver.master.search_budget import count_remaining_iterations, has_search_budget
+from tdopf.solver.master.search_budget import count_remaining_iterations, follow_within_budget, has_search_budget
 from tdopf.solver.master.shortage import continue_with_shortage, exceeds_shortage_prices, has_shortage_prices
 from tdopf.solver.master.supply_voltages import (
     bound_deepened_excesses,
@@ -125,11 +125,10 @@ def _compare_supply_voltages(
     if not has_search_budget(iterate, run.options.stall_limit):
         return
     first, iterate.supply_voltages = iterate.save_solution(), supply_voltages
-    iteration_limit = min(run.options.search_iteration_limit, count_remaining_iterations(iterate))
-    options = replace(run.options, iteration_limit=iteration_limit)
+    options = replace(run.options, iteration_limit=run.options.search_iteration_limit)
     with suppress(ConvergenceError):
         start_run()
-        follow_central_path(iterate, options, run.observe, InfeasibilityMonitor(options), revise=run.revise)
+        follow_within_budget(iterate, options, run.observe, InfeasibilityMonitor(options), run.revise)
         if is_accepted(first):
             iterate.path.record_stage(stage, Outcome.CONVERGED)
             return

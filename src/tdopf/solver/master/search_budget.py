@@ -1,5 +1,6 @@
 """The shared iteration budget of a solve's searches for a cheaper solution; see journal/peak-missed-its-deadline.md."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 from tdopf.solver.interface import ConvergenceError
@@ -26,11 +27,12 @@ def follow_within_budget(
     options: SolverOptions,
     observe: Observer | None,
     monitor: InfeasibilityMonitor | None = None,
+    revise: Callable[[CoupledIterate], bool] | None = None,
 ) -> None:
     """Like ``follow_central_path``, but the run fails when the budget is spent, which marks the result."""
     options = replace(options, iteration_limit=min(options.iteration_limit, count_remaining_iterations(iterate)))
     try:
-        follow_central_path(iterate, options, observe, monitor)
+        follow_central_path(iterate, options, observe, monitor, revise=revise)
     except ConvergenceError:
         iterate.path.is_cut_short |= not count_remaining_iterations(iterate)
         raise
