@@ -1,4 +1,4 @@
-# The search of a load's band ignores the end of the budget (open)
+# The search of a load's band ignores the end of the budget
 
 **Found by** a new test of a search that the [budget](peak-missed-its-deadline.md) interrupts.
 
@@ -8,4 +8,7 @@
 
 **Attempt.** Applying the budget last passes the test. It is not included, because it makes results dearer, and no full-scale run with it reached the end of the budget.
 
-**Test.** `test_band_search_that_the_budget_interrupts_restores_the_first_solution` in `tests/solver/test_spent_search_budget.py`, an expected failure.
+**Resolution.** Feeders now [try their band within a round](local-decisions.md). The master searches only if every excess is at a bus with a load near its band, and that search is
+exempt from the budget on purpose, because a case that can meet its limits must not be degraded. Each of its runs can still take 80 iterations.
+
+**Test.** `test_excess_without_a_load_near_its_band_does_not_keep_another` in `tests/solver/test_spent_search_budget.py`.
