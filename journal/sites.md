@@ -34,6 +34,7 @@ median (range) of the runs through both sites' gateways.
 
 There are six runs of 60 feeders and four of 480. All nodes share the four cores, so the second site's workers add less than they would on machines of their own.
 `auto` assumed 0.5 µs per node and round in these runs, and so used both sites for 480 feeders at 80 ms, which was slower. The rounds of `leader` took about half of that, and it now assumes 0.25 µs.
+With that, four runs took 3.8-7.2 s, against 6.5-21 s for `all`. No run here showed a gain from the second site, so that half of the rule rests on its model.
 
 `auto` gives a site the capacity at which its replies arrive with the local ones, through the capacities that slow machines already had. It estimates a round's work from the node count, because
 a measured value would be unknown to a new leader and would move feeders with every hard case. Full scale is not measured.
