@@ -104,9 +104,10 @@ def _has_clock_problem(client: Client) -> bool:
 
 
 def slow_down_disk(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
-    """Delay the fsyncs of the host's replicas."""
+    """Delay the fsyncs of the host's replicas, and of its supervisor, through which a restarted member stays slow."""
     names = [node.name for node in deployment.config.get_host_nodes(host_name) if node.role in INFRASTRUCTURE_ROLES]
-    return delay_fsyncs(map(deployment.get_pid, names), 0.15)
+    supervisor = deployment.get_host(host_name).list_processes()[0]
+    return delay_fsyncs([supervisor.pid, *map(deployment.get_pid, names)], 0.15)
 
 
 def slow_down_link(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
