@@ -98,6 +98,7 @@ names; [docs/](../docs) describes the present.
 - [Finding a slow host, and moving the leaders away](slow-hosts.md)
 - [Serving from the only host that is left](lone-host.md)
 - [Growing a cluster while it serves](online-growth.md)
+- [Two sites and a witness](sites.md)
 
 ## Measurements and audits
 
@@ -126,6 +127,7 @@ names; [docs/](../docs) describes the present.
 - [The cost of the correctness fixes](cost-of-the-fixes.md)
 - [Scheduling the tests](test-scheduling.md)
 - [What the fixes of 7f6e97a7's known bugs cost at full scale](cost-of-the-known-bugs-fixes.md)
+- [Where a feeder's interval goes](feeder-profile.md)
 
 ## Bugs found in 7f6e97a7
 
