@@ -143,6 +143,13 @@ def test_late_point_far_from_balance_gets_a_proximal_term(primal, dual, expected
     assert assess_iterate(snapshot, Progress(), OPTIONS)[1].final_weight == 0
 
 
+@pytest.mark.parametrize(("dual", "is_kept"), [(1e-8, False), (2e-6, True)])
+def test_late_proximal_term_decays_if_only_the_worst_dual_residual_is_too_large(dual, is_kept):
+    snapshot = create_snapshot(mismatch=200 * dual, dual=dual, worst_dual=1e-2)
+    progress = assess_iterate(snapshot, Progress(late_count=100, final_weight=0.1), OPTIONS)[1]
+    assert progress.final_weight == pytest.approx(0.1 if is_kept else 0.1 / OPTIONS.proximal_decay)
+
+
 def test_stationary_point_gets_a_proximal_term_only_after_a_stall():
     snapshot, stalled = create_snapshot(mismatch=1e-5), Progress(stall_count=OPTIONS.settled_stall_count)
     assert assess_iterate(snapshot, Progress(), OPTIONS)[1].final_weight == 0
