@@ -226,6 +226,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 [sole-writer-conflict](sole-writer-conflict.md),
 [revoked-tokens](revoked-tokens.md),
+[late-proximal-term-delays-convergence](late-proximal-term-delays-convergence.md),
 [late-writes](late-writes.md),
 [outdated-replica-reads](outdated-replica-reads.md),
 [truncated-compressed-upload](truncated-compressed-upload.md),
