@@ -32,5 +32,6 @@ def flip_entry_bit(data_directory, index):
     (path,) = list_segments(data_directory)
     content = bytearray(path.read_bytes())
     entries = [record for record in _iterate_records(memoryview(content)) if record.type == 2]
-    next(entry for entry in reversed(entries) if entry.fields[3] == index).data[-1] ^= 1
+    data = next(entry for entry in reversed(entries) if entry.fields[3] == index).data
+    data[-1] ^= 2 if data[-1] == 1 else 1  # etcd takes a zero byte at the start of a sector for a torn write.
     path.write_bytes(content)
