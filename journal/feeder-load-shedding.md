@@ -57,6 +57,12 @@ Standalone solves shared the scratch memory of the command that started them. Ev
 | A feeder of 20 MW fell from 0.916 to 0.874 pu | A neighbour of 100 kW with an overvoltage limited the supply voltage to 1 pu | The larger load decides |
 | 1.7 MW were shed for a deficit of 1 MW | The fraction scaled negative loads too | Only consumers are shed |
 
+## Taps rounded at the price of lost load
+
+A warm solve shed 1.16 MW for shortfalls of 0.3-0.5 MW, in 7 of 15 inputs. Near the price of lost load, a feeder with a bound on its current has two minima: its tap at 1.05, and its tap at 0.906 with 13% of its load shed. The relaxed run alternated between them, and rounded at the second, at 9,830 $/MWh. With that tap fixed, the price fell to 30 $/MWh, but the bound still forced the shedding. The comparison with holding was skipped, because its bound on the gain assumes the prices at rounding.
+
+That comparison now also runs if a feeder moves a device and sheds load below the price of lost load. The 7 inputs shed 0.28-0.47 MW, after 22-24 further iterations. Two others spend 23 iterations without a gain. The cost on large grids was not measured.
+
 ## Measurements
 
 Each is one run on a busy machine.
@@ -72,6 +78,7 @@ Each is one run on a busy machine.
 
 ## Open
 
+- Holding the tap sheds 0.37 MW of a shortfall of 0.4 MW, where a move needs 0.13 MW. Those runs also take 56-133 iterations, because the relaxed tap alternates. With the search budget spent, the tap stays at 0.906.
 - A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1044 and 1093, with up to 282 kW.
 - `excesses_bounded` can cycle beside six equal feeders at a normal limit, as the first run does, and is then rejected.
 - A shortage can lower the taps of a feeder that sheds load, and their move limits then delay the recovery. After the trip above, the next interval had 0.882 instead of 0.920 pu, and shed 20 kW.

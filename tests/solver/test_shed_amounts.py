@@ -1,6 +1,5 @@
 """The amounts that feeders shed, with a free bus voltage or a tap."""
 
-import itertools
 import json
 
 import pytest
@@ -11,7 +10,6 @@ from testbed.oracle.monolithic import solve_monolithic_grid
 from tests.solver.test_emergency_bounds import CAPACITY_MW, FIXED_BUS, PUMP, REGULATOR, create_grid, solve_load
 from tests.solver.test_excess_prices import read_rows
 from tests.solver.test_feeder_shedding import POLICY, update_header
-from tests.support.known_failures import mark_known_failure
 from tests.support.solving import select_feeder
 from tests.support.transmission_networks import update_rows
 
@@ -41,11 +39,11 @@ def test_shedding_at_a_free_bus_voltage_is_a_local_minimum(grid, name):
     assert summary["objective"] + summary["penalty_cost"] == pytest.approx(expected_cost, rel=1e-5)
 
 
-@mark_known_failure("the tap falls to 0.906, and the feeder sheds 1.16 MW to keep its current bound")
-def test_feeder_with_a_tap_sheds_no_more_than_the_shortfall(tmp_path):
+@pytest.mark.parametrize("price", [10_000, 8_000, 12_000])
+def test_feeder_with_a_tap_sheds_no_more_than_the_shortfall(tmp_path, price):
     """Holding the tap and shedding the shortfall at the bus is feasible."""
     commands = f"{REGULATOR}\nEdit Load.town bus1=top\n{PUMP}"
-    for price, shortfall_mw in itertools.product((10_000, 8_000, 12_000), (0.3, 0.35, 0.4, 0.45, 0.5)):
+    for shortfall_mw in (0.3, 0.35, 0.4, 0.45, 0.5):
         grid = create_grid(tmp_path, FIXED_BUS, commands, amps=50, shortage={"lost_load_price_per_mwh": price})
         with LocalSolver(grid, 1) as solver:
             (boundary,) = read_rows(solve_load(solver, 50)[0], "boundaries.parquet")
