@@ -3,7 +3,7 @@
 **Problem.** A solve had 14 stages and eight searches that `solve_path` omitted. One class of 400 lines held their state, with a message as a flag.
 Three runs differed only in their cost weight, and three diagnoses only in one option each. A full-scale verdict took 120 to 141 iterations before its test of the ramp limits.
 
-**Decision.** [Seven starts and one diagnosis](../docs/algorithm.md#the-stages-of-a-solve), with one record that every iterate of a case shares.
+**Decision.** [Eight starts and one diagnosis](../docs/algorithm.md#the-stages-of-a-solve), with one record that every iterate of a case shares.
 
 | Before | Now |
 |---|---|
@@ -37,6 +37,11 @@ That version also kept the smallest weight in every run after excess prices. A f
 `python -m benchmarks.ablation stages` omits each stage on the fixtures. No fixture needs `devices_held` or `devices_released`. They stay, because the known issues
 record a large grid that holds all devices after a cold start; that input was not rerun. A second diagnosis that always rejects steps lost one verdict of 173, so it does that only without a feasible
 point. It still gives the [20 verdicts of the NEV feeder](displaced-neutral-without-verdict.md).
+
+Deleting the cold tightened run lost a feeder with a wye load on a floating neutral, which the inputs above lack. Its runs stall at a bus voltage of 1.042 pu,
+also from the feasible point and at the other weight. Shorter steps from a cold start reach 1.050 pu in 13 iterations. `tightened_cold` restores that run after
+the others, and only if a feeder failed, so the case takes 357 iterations instead of the former 110. The stall itself is not traced.
+**Test:** `test_wye_load_on_a_floating_neutral_replays_when_the_result_raises_it_into_its_band`.
 
 ## Capability curves
 

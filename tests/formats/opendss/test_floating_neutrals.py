@@ -127,20 +127,26 @@ def solve_unbalanced(directory, commands):
     return SolvedModel(directory, commands, "feeder,element,p_mw,q_mvar\nf,load.lane,0.25,0.12")
 
 
-@pytest.mark.parametrize(
-    ("properties", "cause"),
-    [
-        ("kw=20", r"floating_neutral \(its voltage is unstable[^:]*$"),
-        ("bus1=a.1.2.3.4 kv=12.47 kw=95 pf=0.9 model=3", r"load_jump \(its voltage rests on a jump"),
-    ],
-)
-def test_result_with_an_unstable_floating_neutral_is_refused_by_name(tmp_path, properties, cause):
-    with pytest.raises(VerificationError, match=rf"failed: feeder f, load\.unit: {cause}"):
-        solve_unbalanced(tmp_path, f"New Load.unit bus1=plant kv=0.48 {properties}")
+def test_result_with_an_unstable_floating_neutral_is_refused_by_name(tmp_path):
+    message = r"failed: feeder f, load\.unit: floating_neutral \(its voltage is unstable[^:]*$"
+    with pytest.raises(VerificationError, match=message):
+        solve_unbalanced(tmp_path, "New Load.unit bus1=plant kv=0.48 kw=20")
 
 
-def test_load_that_left_a_jump_on_a_floating_neutral_replays_in_the_engine(tmp_path):
-    solved = solve_unbalanced(tmp_path, "New Load.unit bus1=a.1.2.3.4 kv=12.47 kw=95 pf=1 model=4")
+def test_load_that_a_fixed_bus_voltage_keeps_on_a_jump_on_a_floating_neutral_is_refused_by_name(tmp_path):
+    commands = (
+        f"{DELTA_SECONDARY}Edit Load.lane kw=0 kvar=0\n"
+        "New Load.unit bus1=a.1.2.3.4 kv=12.47 kw=95 pf=0.9 model=3 vmaxpu=0.9991"
+    )
+    forecast = "feeder,element,p_mw,q_mvar,voltage_min_pu,voltage_max_pu\nf,load.lane,0.25,0.12,,\n,bus.2,,,1,1"
+    message = r"failed: feeder f, load\.unit: load_jump \(its voltage rests on a jump"
+    with pytest.raises(VerificationError, match=message):
+        SolvedModel(tmp_path, commands, forecast)
+
+
+@pytest.mark.parametrize("properties", ["pf=1 model=4", "pf=0.9 model=3"])
+def test_load_that_left_a_jump_on_a_floating_neutral_replays_in_the_engine(tmp_path, properties):
+    solved = solve_unbalanced(tmp_path, f"New Load.unit bus1=a.1.2.3.4 kv=12.47 kw=95 {properties}")
     assert solved.compute_export_error() < 1e-6
 
 

@@ -25,6 +25,7 @@ class Start(StrEnum):
     REWEIGHTED = auto()  # Cold, with the other cost weight.
     DEVICES_HELD = auto()  # Moves can also fail in the transmission network, where no feeder is identified.
     DEVICES_RELEASED = auto()  # Only the feeders that failed with their devices held may move them.
+    TIGHTENED_COLD = auto()  # The feasible point can lie in the power flow in which a feeder has stalled.
     LOADS_IN_BAND = auto()  # Cold, and continued after its failure with nearby loads confined to their band.
 
 
@@ -68,6 +69,8 @@ class Starts:
                 return self.warm is not None
             case Start.DEVICES_HELD | Start.DEVICES_RELEASED:
                 return self.has_devices
+            case Start.TIGHTENED_COLD:  # Without a feasible point, TIGHTENED was cold already.
+                return self._diagnosis.feasible_point is not None and bool(self.failures[0].is_failing.any())
         return True
 
     def _may_need_loads_in_band(self) -> bool:
@@ -105,7 +108,7 @@ class Starts:
             weights = ObjectiveWeights(self._choose_cost_weight(start))
             iterate.start(options.cold_barrier, None, weights, self.device_policies, self._diagnosis.dispatch)
         self.has_devices |= iterate.has_relaxed_devices()
-        if start == Start.TIGHTENED:
+        if start in (Start.TIGHTENED, Start.TIGHTENED_COLD):
             options = tighten_options(options)
         if start not in (Start.WARM, Start.COLD):  # A feeder's own choice of its loads' sides may have failed.
             options = replace(options, decision_barrier=0.0)
