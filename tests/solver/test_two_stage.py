@@ -155,7 +155,8 @@ def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, 
     strategies = fail_attempts(monkeypatch, failure_count=100)
     with pytest.raises(ConvergenceError, match=r"^did not converge"):
         RecordingPool(grid).solve_grid()
-    first, tightened, reweighted = strategies
+    first, tightened, reweighted, tightened_cold = strategies
+    assert tightened_cold == tightened
     assert tightened.voltage_radius_pu < reweighted.voltage_radius_pu == first.voltage_radius_pu
     assert reweighted.dual_tolerance == DEFAULT_OPTIONS.retry_cost_factor * first.dual_tolerance
 
