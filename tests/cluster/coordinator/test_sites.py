@@ -8,6 +8,7 @@ import pytest
 
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from testbed.cluster import transfer_etcd_leadership, wait_until
 from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from testbed.sites import SITES, WITNESS_NAME, count_witness_blobs, isolate_site, list_site_urls, start_sites
@@ -52,9 +53,12 @@ def test_witness_gives_up_the_leadership_of_etcd(deployment):
     transfer_etcd_leadership(deployment, witness)
 
     def is_led_elsewhere():
-        status = deployment.run(
-            lambda context: context.etcd.endpoints.post_to_member(witness.address, "maintenance/status", {})
-        )
+        try:
+            status = deployment.run(
+                lambda context: context.etcd.endpoints.post_to_member(witness.address, "maintenance/status", {})
+            )
+        except EtcdUnavailableError:  # No member leads during the transfer.
+            return False
         return status.get("leader") not in (None, status["header"]["member_id"])
 
     wait_until(is_led_elsewhere)
