@@ -11,9 +11,13 @@ from testbed.history.faults import Scenario
 
 SEED = 1
 
-pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0 or not all(map(shutil.which, ("ip", "tc", "strace"))), reason="requires root, iproute2 and strace"
-)
+pytestmark = [
+    pytest.mark.skipif(
+        os.geteuid() != 0 or not all(map(shutil.which, ("ip", "tc", "strace"))),
+        reason="requires root, iproute2 and strace",
+    ),
+    pytest.mark.timeout(2400),  # The faults run in sequence, for up to 14 minutes.
+]
 
 
 @pytest.fixture(scope="module")
