@@ -87,6 +87,7 @@ class MasterResult:
     warm_start: bytes  # For the next solve; still safe to pass after an outage or a model change.
     add_prices: Callable[[TransmissionSolution], TransmissionSolution]
     penalty: float = 0.0  # $/h, of the master's shed load and overloads. The objective omits it.
+    feeder_windows_pu: FloatArray | None = None  # [(lowest, highest), feeder] bus voltage; see feeder/window.py.
 
     @cached_property
     def solution(self) -> TransmissionSolution:
