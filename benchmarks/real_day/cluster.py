@@ -24,8 +24,8 @@ _POLL_SECONDS = 0.1
 
 
 class ClusterDriver:
-    def __init__(self, client: Client, supervisor: psutil.Process, grid_directory: Path) -> None:
-        self._client, self._supervisor = client, supervisor
+    def __init__(self, client: Client, supervisor: psutil.Process, grid_directory: Path, data_directory: Path) -> None:
+        self._client, self._supervisor, self.data_directory = client, supervisor, data_directory
         self._grid = client.add_grid(grid_directory).grid.name
         self._published_id = self._wait_until_replicated(outdated_id=None)
         initial_cpu_seconds = sum_cpu_seconds(self)
@@ -37,7 +37,7 @@ class ClusterDriver:
 
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
         """Time a forecast from the first byte of its submission to the first read of its result as ``latest``."""
-        initial_cpu_seconds, started = sum_cpu_seconds(self), time.perf_counter()
+        initial_cpu_seconds, started, started_at = sum_cpu_seconds(self), time.perf_counter(), time.time()
         case = self._client.submit_forecast(self._grid, table, forecast_time)
         ingest_seconds = time.perf_counter() - started
         case = self._client.wait_for_case(case)
@@ -57,7 +57,7 @@ class ClusterDriver:
         files = {name: result.read_file(name) for name in RESULT_FILES}
         if VIOLATIONS_FILE in result.info.file_sizes:
             files[VIOLATIONS_FILE] = result.read_file(VIOLATIONS_FILE)
-        return Outcome(elapsed_seconds, core_seconds, files, phase_seconds=phase_seconds)
+        return Outcome(elapsed_seconds, core_seconds, files, phase_seconds=phase_seconds, started_at=started_at)
 
     def _extrapolate_core_seconds(self, initial_cpu_seconds: float, started: float) -> float:
         """Return the CPU time since ``started``, plus the idle cluster's for the rest of the interval."""
@@ -84,7 +84,7 @@ def open_driver(grid_directory: Path, process_count: int | None, settings: Seque
             status = _run_cluster_command("up", data_directory, *arguments)
             supervisor = psutil.Process(os.getsid(status["nodes"][0]["pid"]))  # It leads the session of its nodes.
             with Client(status["urls"], status["token"], ca_file=status["ca_file"]) as client:
-                yield ClusterDriver(client, supervisor, grid_directory)
+                yield ClusterDriver(client, supervisor, grid_directory, data_directory)
         finally:
             _run_cluster_command("down", data_directory)
 

@@ -13,3 +13,4 @@ class Outcome:
     files: dict[str, bytes] = field(default_factory=dict)  # At least RESULT_FILES; empty after a failure.
     reason: str = ""
     phase_seconds: dict[str, float] = field(default_factory=dict)  # Empty without a cluster.
+    started_at: float = math.nan  # The Unix time of the submission to a cluster.

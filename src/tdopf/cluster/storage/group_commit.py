@@ -1,9 +1,11 @@
 """Group commit: the writes that arrive during one fsync share the next one, and one switch of threads."""
 
 import asyncio
+import time
 from collections import deque
 
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
+from tdopf.cluster.transport.trace import record_span
 
 # Bounds the wait of a batch's first write, and the amount by which a segment exceeds its size.
 _MAX_BATCH_BYTES = 16 << 20
@@ -37,10 +39,12 @@ class GroupCommitter:
             writes.append(write)
             outcomes.append(outcome)
             batch_bytes += len(write.data)
+        started_at = time.monotonic()
         try:
             errors = await asyncio.to_thread(self._store.write_blobs, writes)
         except OSError as batch_error:
             errors = [batch_error] * len(writes)
+        record_span("write", started_at, byte_count=batch_bytes)
         for outcome, error in zip(outcomes, errors, strict=True):
             if not outcome.cancelled():
                 outcome.set_result(error)

@@ -13,6 +13,7 @@ import msgspec
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import EncodedRequest, Method, RemoteError, Reply, Request, UnavailableError
+from tdopf.cluster.transport.trace import record_span
 from tdopf.cluster.transport.versions import PROTOCOL_NAMES
 from tdopf.formats.codec import decode_value
 
@@ -105,6 +106,7 @@ class _Channel:
     def _remove_call(self, call_id: int, future: asyncio.Future[Any]) -> None:
         call = self._calls.pop(call_id)
         call.timer.cancel()
+        record_span("call", call.start_time, method=call.method.name, address=self._address)
         # Reading the exception also marks it as retrieved, so a caller may ignore a call that it no longer needs.
         if future.cancelled() or future.exception():
             self.connection.discard_frame(call_id)

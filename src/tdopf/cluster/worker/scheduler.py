@@ -16,6 +16,7 @@ from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, PAUSE_PER_RUNNING_SECOND, WorkClass
+from tdopf.cluster.transport.trace import is_tracing, record_span
 from tdopf.cluster.worker.liveness import RunningItem
 
 Result = TypeVar("Result")
@@ -128,16 +129,22 @@ class Scheduler:
         cpu_clock = time.pthread_getcpuclockid(threading.get_ident())
         ended_seconds, start_seconds = self._cpu_usage[0], time.clock_gettime(cpu_clock)
         self._cpu_usage = (ended_seconds, (job.priority, cpu_clock, start_seconds))
+        started_at, item_starts = time.monotonic(), []
         try:
             while self._jobs[0] is job and not job.future.cancelled():
-                self._item_start = (next(self._item_numbers), cpu_clock, time.clock_gettime(cpu_clock))
+                item_starts.append(time.clock_gettime(cpu_clock))
+                self._item_start = (next(self._item_numbers), cpu_clock, item_starts[-1])
                 job.results.append(next(job.pending_results))
         except StopIteration:
             return True
         finally:
             self._item_start = None
-            seconds = ended_seconds.get(job.priority, 0.0) + time.clock_gettime(cpu_clock) - start_seconds
+            end_seconds = time.clock_gettime(cpu_clock)
+            seconds = ended_seconds.get(job.priority, 0.0) + end_seconds - start_seconds
             self._cpu_usage = (ended_seconds | {job.priority: seconds}, None)
+            if is_tracing():
+                item_seconds = [round(end - start, 6) for start, end in itertools.pairwise([*item_starts, end_seconds])]
+                record_span("compute", started_at, priority=job.priority.name, item_seconds=item_seconds)
         return False
 
     def _finish_run(self, job: _Job, run: asyncio.Future[bool]) -> None:

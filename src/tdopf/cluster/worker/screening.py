@@ -1,5 +1,6 @@
 """Screens a shard of outages. Rounds of feeders interrupt it between two steps."""
 
+import time
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,6 +17,7 @@ from tdopf.cluster.protocol.screening import (
     decode_point,
 )
 from tdopf.cluster.transport.background_gate import BackgroundGate
+from tdopf.cluster.transport.trace import record_span
 from tdopf.cluster.worker.scheduler import Priority, Scheduler, get_request_priority
 from tdopf.results.screening import PointScreener
 
@@ -35,6 +37,7 @@ class ScreeningHandler:
         parts, work_class = self._collect_parts(request), request.work_class
         # With the priority of a hedge, a shard that its coordinator no longer awaits cannot delay the next round.
         priority = get_request_priority(work_class, is_hedge=True) if work_class else Priority.BACKGROUND
+        started_at = time.monotonic()
         with _report_errors():
             await self._wait_for_gate(priority)
             steps = (await self._load_screener(parts, priority)).iterate_screening(request.query, request.is_checked)
@@ -42,6 +45,7 @@ class ScreeningHandler:
                 await self._wait_for_gate(priority)
                 iterators = repeat(steps) if work_class else repeat(steps, _BACKGROUND_STEP_COUNT)
                 if screening := (await self._scheduler.map_items(priority, next, iterators))[-1]:
+                    record_span("shard", started_at, outage_count=len(request.query.outages))
                     return ScreeningReply(request.digests, screening)
 
     def _collect_parts(self, request: ScreeningRequest) -> tuple[bytes, ...]:

@@ -9,6 +9,7 @@ from tdopf.cluster.catalog.records import IterationRecord, Progress
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.transport.tasks import wait_for_event
+from tdopf.cluster.transport.trace import record_span
 from tdopf.solver.interface import IterationReport
 
 FINISHED_PHASE = "finished"
@@ -34,6 +35,7 @@ class ProgressTracker:
         return Progress(self._case_id, self._phase, tuple(self.iterations[-_MAX_REPORTED_ITERATIONS:]))
 
     def start_phase(self, phase: str) -> None:
+        record_span("phase", self._phase_started, phase=self._phase, case=self._case_id)
         now = time.monotonic()
         self.phase_seconds[self._phase] = now - self._phase_started
         self._phase, self._phase_started = phase, now

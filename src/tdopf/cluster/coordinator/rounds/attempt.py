@@ -53,11 +53,13 @@ from tdopf.cluster.protocol.work import (
 )
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.method import EncodedRequest, Method, UnavailableError, is_remote_error
+from tdopf.cluster.transport.trace import is_tracing, record_span
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import OverrideTable
 from tdopf.results.warm_starts import COLD_START
-from tdopf.solver.interface import FeederStateLostError
+from tdopf.solver.interface import FeederStateLostError, Operation
+from tdopf.solver.protocol import Action as FeederAction
 from tdopf.solver.protocol import Reply
 
 # The forecasts of about this many feeders are sent while a thread encodes the next ones.
@@ -126,6 +128,7 @@ class Attempt:
         self.audits: list[RoundAudit] = []
         # For each Exchange, WorkReply.machine_seconds by relay.
         self.machine_seconds: dict[int, dict[str, float]] = defaultdict(dict)
+        self._node_counts = model.node_counts
         self._membership = membership
         self._directory = directory
         self._settings = settings
@@ -202,6 +205,8 @@ class Attempt:
         if isinstance(task, Exchange):
             self._log.record_round(tag, task, rows, reply_rows)
         audit.seconds = self._loop.time() - started
+        if is_tracing():
+            self._trace_round(active)
         return RoundResult(active.accepted, reply_rows)
 
     def find_slow_workers(self) -> set[str]:
@@ -229,6 +234,15 @@ class Attempt:
             self._membership.call_node(relay, RELAY_END_ATTEMPT, (self.tag, group.addresses), WORK_TIMEOUT_SECONDS)
         for worker in sorted(self._hedged_workers.union(batches)):
             self._membership.call_node(worker, END_ATTEMPT, self.tag, WORK_TIMEOUT_SECONDS)
+
+    def _trace_round(self, active: _ActiveRound) -> None:
+        """``factorized_nodes`` sums each feeder's node count times its factorizations since START."""
+        operation, factorized_nodes = active.audit.operation, None
+        if isinstance(active.task, Exchange):
+            factorized_nodes = active.reply_rows[:, Reply.FACTORIZATION_COUNT] @ list(self._node_counts.values())
+            if active.task.command.operation is Operation.ADVANCE:
+                operation = FeederAction(int(active.task.command.parameters[0])).name
+        record_span("round", active.started_at, operation=operation, factorized_nodes=factorized_nodes)
 
     def _find_mirrored_workers(self) -> Set[str]:
         """Return the workers whose standbys get a round at once: by default, those that still owe the previous one."""
