@@ -25,3 +25,7 @@ The search for other dropped state found two more cases. `Action=Allocate` of a 
 `Set ZoneLock`, which `Remove` and `AllocateLoads` depend on, is forwarded.
 
 **Test.** `tests/formats/opendss/test_terminals.py` compares with the engine on the original file.
+
+That test's reference was nondeterministic for a bus that is added after a `Solve` and then isolated. The engine starts new nodes from uninitialised
+memory, and left up to 1e71 V there in 14 of 150 runs that followed other models. With `Init` before its last solve, all of 500 runs gave 0 V.
+The import gave the same nodes in all 650. `MALLOC_PERTURB_` did not reproduce it.

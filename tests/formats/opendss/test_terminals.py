@@ -42,7 +42,8 @@ CalcVoltageBases
 def test_switch_command_without_a_terminal_gives_the_engines_topology(tmp_path, commands):
     (tmp_path / "buses.csv").write_text("a,0,0\n")
     path = write_model(tmp_path, NETWORK + commands)
-    replay, imported = solve_original(path, TIGHT_SOLVE), import_in_process(path)
+    # Without Init, the engine starts the nodes that were added after a Solve from uninitialised memory.
+    replay, imported = solve_original(path, "Init", TIGHT_SOLVE), import_in_process(path)
     energised = {name for name, volts in zip(replay.node_names, replay.volts, strict=True) if abs(volts) > 100}
     assert set(decode_names(imported.circuit.nodes.name)) == energised
     np.testing.assert_allclose(replay.get_voltage_pu(imported.circuit), imported.voltage_pu, atol=1e-6)
