@@ -127,7 +127,7 @@ names; [docs/](../docs) describes the present.
 - [The cost of the correctness fixes](cost-of-the-fixes.md)
 - [Scheduling the tests](test-scheduling.md)
 - [What the fixes of 7f6e97a7's known bugs cost at full scale](cost-of-the-known-bugs-fixes.md)
-- [Full-scale measurements of the secure day and the faster solver](one-run-at-full-scale.md)
+- [Full-scale measurements of N-1 security and the faster solver](one-run-at-full-scale.md)
 - [Where a feeder's interval goes](feeder-profile.md)
 
 ## Bugs found in 7f6e97a7

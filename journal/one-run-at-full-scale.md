@@ -1,4 +1,4 @@
-# Full-scale measurements of the secure day and the faster solver
+# Full-scale measurements of N-1 security and the faster solver
 
 Two series of runs, on otherwise idle virtual machines with 32 AMD EPYC cores. Every run had a new cluster with 32 workers, and started cold. The seeds were not used in development.
 Each grid was written once, and served both commits. The forecasts of `real_day --feeders 2400` were run through its `run_intervals`, with a timeout per run.
@@ -37,7 +37,9 @@ The iterations fall to a third, but the median latency only to 64%, so an iterat
 The run of 7d6e674d reached its timeout after three forecasts, and its CPUs waited 48 s for their host, against 6 s. Of its 373 cold iterations, 291 were in the stage `loads_confined`.
 The later commits' cold solves spend 54 and 78 iterations on a run `without_shedding`, which is rejected. Seed 92202 has no shortage after 19:15, so only 90e49036 was measured in a continuing one.
 
-## The secure day
+## N-1 and reserves
+
+These runs have no look-ahead, so their target is a p50 of 5 s and a p99 of 20 s. They were first compared, wrongly, with the secure day's 10 s and 30 s.
 
 `--secure`, with 17,725 outages, or 17,724 at the peak. All 12 forecasts were published as `overloaded`, with no fallback, no unpriced excess and no outage without a power flow. Each range's first row is cold.
 
