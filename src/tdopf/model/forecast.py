@@ -43,6 +43,7 @@ class FeederOverrides:
     columns: dict[str, FloatArray] = field(default_factory=dict)
     limit_rows: tuple[LimitRow, ...] = ()  # In ascending order of precedence.
     interval_hours: float = INTERVAL_HOURS  # For how long a DER must sustain its setpoint.
+    advisory: tuple["FeederOverrides", ...] = ()  # See ``join_advisory_overrides``.
 
     @property
     def in_service(self) -> bool:
@@ -62,6 +63,7 @@ class OverrideTable:
     limit_rows: dict[int, tuple[LimitRow, ...]] = field(default_factory=dict)  # By feeder index.
     initial_columns: dict[str, PackedArrays] = field(default_factory=dict)  # Apply where ``columns`` has no value.
     interval_hours: float = INTERVAL_HOURS
+    advisory: tuple["OverrideTable", ...] = ()  # See ``join_advisory_overrides``.
 
     def __len__(self) -> int:
         return self.feeder_count
@@ -77,7 +79,8 @@ class OverrideTable:
                 columns[name] = override_values(values, columns.get(name))
         if "previous_mva" in columns:
             columns["previous_mva"] = columns["previous_mva"].reshape(-1, 2)
-        return FeederOverrides(columns, self.limit_rows.get(index, ()), self.interval_hours)
+        advisory = tuple(table[index] for table in self.advisory)
+        return FeederOverrides(columns, self.limit_rows.get(index, ()), self.interval_hours, advisory)
 
     def select_feeders(self, indices: np.ndarray) -> "OverrideTable":
         columns, initial_columns = (
@@ -85,7 +88,8 @@ class OverrideTable:
             for group in (self.columns, self.initial_columns)
         )
         limit_rows = {k: rows for k, index in enumerate(indices.tolist()) if (rows := self.limit_rows.get(index))}
-        return OverrideTable(len(indices), columns, limit_rows, initial_columns, self.interval_hours)
+        advisory = tuple(table.select_feeders(indices) for table in self.advisory)
+        return OverrideTable(len(indices), columns, limit_rows, initial_columns, self.interval_hours, advisory)
 
     def get_service_flags(self) -> BoolArray:
         """Return whether each feeder is in service."""
@@ -118,6 +122,13 @@ class Forecast:
     warnings: tuple[str, ...] = ()  # For the result's summary.
     requires_ramp_origins: bool = True  # Table versions 1 and 2 give a generator without a match no ramp limit.
     is_shut_down: BoolArray | None = None  # Per generator: it is out of service because its island was idle.
+    advisory: tuple["Forecast", ...] = ()  # The later intervals, in order. They have no ramp limits.
+    offset_minutes: float = 0.0  # From the start of the binding interval.
+
+
+def join_advisory_overrides(forecast: Forecast) -> OverrideTable:
+    """Return the feeders' overrides together with those of the advisory intervals, which a solve does not need."""
+    return replace(forecast.feeders, advisory=tuple(interval.feeders for interval in forecast.advisory))
 
 
 def create_empty_forecast(header: GridHeader) -> Forecast:

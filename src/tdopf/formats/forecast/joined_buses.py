@@ -35,7 +35,7 @@ def merge_joined_rows(
             continue
         for first_row, *duplicates in filter(None, map(rows_by_element.get, elements[1:])):
             for row in duplicates:
-                problems.add(f"{rows.describe_row(row)}: duplicate of data row {first_row + 1}")
+                problems.add(rows.describe_duplicate(row, first_row))
             extracted_rows += duplicates
         has_power = not np.isnan(cells[members][:, is_power]).all()
         if has_power and (len(members) < len(numbers) or not _can_add_loads(names, cells[members])):

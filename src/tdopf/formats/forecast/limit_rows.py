@@ -16,7 +16,7 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.feeder_limits import LimitRow, find_row_problems
-from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
+from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, join_advisory_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from tdopf.model.name_hashing import NOT_FOUND
 
@@ -46,7 +46,7 @@ def extract_limit_rows(
         if element.partition(".")[0] not in _CLASS_NAMES:
             continue
         values = {name: float(cells[row, columns[name]]) if name in columns else np.nan for name in _COLUMN_NAMES}
-        limit_row, own_rows = LimitRow(row, element, **values), by_owner[int(rows.owner[row])]
+        limit_row, own_rows = LimitRow(rows.get_source_row(row), element, **values), by_owner[int(rows.owner[row])]
         reasons = list(_check_row(limit_row, is_wildcard=rows.owner[row] > feeder_count))
         if own_rows.setdefault(element, limit_row) is not limit_row and not rows.is_duplicate(row):
             reasons.append(f"duplicate of data row {own_rows[element].row_index + 1}")
@@ -82,14 +82,22 @@ def has_named_rows(limit_rows: tuple[LimitRow, ...]) -> bool:
 
 def list_unchecked_overrides(forecast: Forecast) -> dict[int, FeederOverrides]:
     """Return the overrides that ``check_limit_rows`` must see, by feeder index."""
-    feeders = forecast.feeders
-    return {index: feeders[index] for index, rows in sorted(feeders.limit_rows.items()) if has_named_rows(rows)}
+    feeders = join_advisory_overrides(forecast)
+    indices = {
+        index
+        for table in (feeders, *feeders.advisory)
+        for index, rows in table.limit_rows.items()
+        if has_named_rows(rows)
+    }
+    return {index: feeders[index] for index in sorted(indices)}
 
 
 def check_limit_rows(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> list[str]:
     """Return the problems that only the feeder's circuit shows."""
     found = find_row_problems(feeder.circuit, apply_overrides(feeder, overrides, settings), overrides.limit_rows)
-    return [f"{describe_row(row.row_index, feeder.name, row.element)}: {reason}" for row, reason in found]
+    messages = [f"{describe_row(row.row_index, feeder.name, row.element)}: {reason}" for row, reason in found]
+    messages += [text for advisory in overrides.advisory for text in check_limit_rows(feeder, advisory, settings)]
+    return list(dict.fromkeys(messages))
 
 
 def raise_row_problems(source: str, messages: list[str]) -> None:

@@ -18,6 +18,8 @@ from tdopf.model.element_index import GridIndex
 from tdopf.model.identifiers import IDENTIFIER_FORMS, create_alias_resolver, describe_ambiguous_name, normalize_name
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_names, hash_strings
 
+SOURCE_ROW_COLUMN = "source_row"  # In a table that has only some rows of its file: their indices in that file.
+
 _BATCH_ROW_COUNT = 1 << 18
 _QUOTED_LENGTH = 100
 
@@ -36,12 +38,20 @@ class ResolvedRows:
     wildcard_row: IndexArray  # Per target: the row that names it under feeder "*". Empty without such rows.
     first_row: IndexArray  # Per row: the first row with the same names. Empty if no two rows can have the same.
     extracted_rows: IntegerArray = field(default_factory=lambda: np.empty(0, np.int64))  # See limit_rows.
+    source_rows: pa.ChunkedArray | None = None
+
+    def get_source_row(self, row: int) -> int:
+        return row if self.source_rows is None else int(self.source_rows[row].as_py())
 
     def is_duplicate(self, row: int) -> bool:
         return bool(len(self.first_row) and self.first_row[row] != row)
 
     def describe_row(self, row: int) -> str:
-        return describe_row(row, *((column[row].as_py() or "").strip() for column in self.names.columns))
+        names = ((column[row].as_py() or "").strip() for column in self.names.columns)
+        return describe_row(self.get_source_row(row), *names)
+
+    def describe_duplicate(self, row: int, first_row: int) -> str:
+        return f"{self.describe_row(row)}: duplicate of data row {self.get_source_row(first_row) + 1}"
 
 
 @compile_cached(nogil=True)
@@ -124,7 +134,8 @@ def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
         wildcard_row[matched] = rows[entries[matched]]
         target[wildcard_row[matched]] = matched
         target[rows] = target[first_row[rows]]
-    return ResolvedRows(names, owner, target, own_row, wildcard_row, first_row)
+    source_rows = table[SOURCE_ROW_COLUMN] if SOURCE_ROW_COLUMN in table.column_names else None
+    return ResolvedRows(names, owner, target, own_row, wildcard_row, first_row, source_rows=source_rows)
 
 
 def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> None:
@@ -154,5 +165,5 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
     problems.add_where(is_unknown, explain_row)
     problems.add_where(
         rows.first_row != np.arange(len(rows.first_row), dtype=np.int32),
-        lambda row: f"{rows.describe_row(row)}: duplicate of data row {rows.first_row[row] + 1}",
+        lambda row: rows.describe_duplicate(row, int(rows.first_row[row])),
     )

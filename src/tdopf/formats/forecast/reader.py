@@ -12,6 +12,13 @@ import pyarrow as pa
 
 from tdopf.formats.forecast.capability_curves import limit_to_capability_curves
 from tdopf.formats.forecast.group_rules import check_interface_limits, check_reserve_offers
+from tdopf.formats.forecast.intervals import (
+    OFFSET_COLUMN,
+    describe_ignored_values,
+    iterate_advisory_tables,
+    read_offsets,
+    select_binding_rows,
+)
 from tdopf.formats.forecast.joined_buses import merge_joined_rows
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
@@ -52,7 +59,7 @@ from tdopf.formats.forecast.versions import (
     VERSION_1_VALUE_COLUMNS,
     VERSION_4_VALUE_COLUMNS,
 )
-from tdopf.formats.tables.problems import ProblemList
+from tdopf.formats.tables.problems import MAX_PROBLEMS_PER_RULE, ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
@@ -70,6 +77,7 @@ from tdopf.model.element_index import (
     index_grid,
     select_class_columns,
 )
+from tdopf.model.errors import InputError
 from tdopf.model.forecast import (
     Forecast,
     OverrideTable,
@@ -96,6 +104,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.unit_limits import apply_unit_limits
 
 _LISTED_NAME_COUNT = 8
+_INTERVAL_THREAD_COUNT = 3
 _NAME_COLUMNS = (Column("feeder"), Column("element", required=True))
 _VALUE_COLUMNS_BY_VERSION = {
     # Version 1 read the point of 1.250 as a decimal mark in every column, as later versions do for a ratio.
@@ -160,15 +169,63 @@ def parse_forecast(
     The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``. During an upgrade, a table
     is checked by the newest rules but solved by those of ``stored_version``, so it must not need later ones.
     """
-    header = index.header
     pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     is_lenient = table_version <= LENIENT_TABLE_VERSION
     columns, ignores_synonyms = _VALUE_COLUMNS_BY_VERSION[table_version], table_version <= SYNONYM_TABLE_VERSION
+    columns = columns if ignores_synonyms else [*columns, Column(OFFSET_COLUMN, ColumnKind.NUMBER)]
     table = parse_table(
         data, source, [*_NAME_COLUMNS, *columns], is_lenient=is_lenient, ignores_synonyms=ignores_synonyms
     )
     warnings = list(table.warnings)
-    values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)
+    if (offsets := read_offsets(table.data, source)) is None:
+        return _resolve_interval(table.data, index, source, warnings, is_lenient, stored_version)
+    if stored_version <= SYNONYM_TABLE_VERSION:
+        raise InputError(f"{source}: a row can have {OFFSET_COLUMN} only once every host is upgraded")
+    warnings += describe_ignored_values(table.data, offsets, source)
+    return _resolve_horizon(table.data, offsets, index, source, warnings)
+
+
+class _IslandError(InputError):
+    """The rows are valid, but their outages leave a network that cannot be solved."""
+
+
+def _resolve_horizon(
+    table: pa.Table, offsets: FloatArray, index: GridIndex, source: str, warnings: list[str]
+) -> Forecast:
+    """Return the binding interval with its advisory ones, which end before the first that raises ``_IslandError``."""
+    with ThreadPoolExecutor(_INTERVAL_THREAD_COUNT) as executor:
+        binding = executor.submit(_resolve_interval, select_binding_rows(table, offsets), index, source, warnings)
+        resolutions = {
+            offset: executor.submit(_resolve_interval, rows, index, source, [])
+            for offset, rows in iterate_advisory_tables(table, offsets, index)
+        }
+    forecast, advisory, truncations = binding.result(), list[Forecast](), list[str]()
+    problems: dict[str, str] = {}  # An inherited row has the same problem in every later interval.
+    for offset, resolution in resolutions.items():
+        try:
+            interval = replace(resolution.result(), offset_minutes=offset, warnings=())
+            advisory += [] if truncations else [interval]
+        except _IslandError as error:
+            reason = error.problems[0].removeprefix(f"{source}: ")
+            truncations.append(f"{source}: the intervals from {OFFSET_COLUMN} {offset:g} are ignored: {reason}")
+        except InputError as error:
+            for text in error.problems if len(problems) < MAX_PROBLEMS_PER_RULE else ():
+                problems.setdefault(text, f"{source}: {OFFSET_COLUMN} {offset:g}: {text.removeprefix(f'{source}: ')}")
+    if problems:
+        raise InputError(*problems.values())
+    return replace(forecast, advisory=tuple(advisory), warnings=(*forecast.warnings, *truncations[:1]))
+
+
+def _resolve_interval(
+    table: pa.Table,
+    index: GridIndex,
+    source: str,
+    warnings: list[str],
+    is_lenient: bool = False,
+    stored_version: int = TABLE_VERSION,
+) -> Forecast:
+    header = index.header
+    values, feeders = _resolve_values(table, index, source, warnings, is_lenient)
     if stored_version <= SYNONYM_TABLE_VERSION:
         _refuse_version_4_values(header.transmission, values, source)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
@@ -178,7 +235,10 @@ def parse_forecast(
         if sheds_load := header.settings.shortage is not None:
             network, supply_warnings = stop_unsupplied_islands(network, feeder_buses)
             warnings += supply_warnings
-        network = resolve_islands(network, source, feeder_buses, sheds_load=sheds_load)
+        try:
+            network = resolve_islands(network, source, feeder_buses, sheds_load=sheds_load)
+        except InputError as error:
+            raise _IslandError(*error.problems) from None
     if not is_lenient:
         warnings += check_energised_elements(own, network, values.get("in_service"), ProblemList(source))
     network, current_warnings = apply_terminal_currents(network, compute_load_scale(len(network.buses.number), values))
