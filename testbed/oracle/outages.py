@@ -12,9 +12,9 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from tdopf.model.contingency import OutageStatus
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.options import ContingencyOptions
 from tdopf.verification.transmission import compute_branch_flows
+from testbed.screening import SingleOutageScreener
 
 ITERATION_LIMIT = 30
 TOLERANCE = 1e-8
@@ -101,7 +101,7 @@ class StateReader:
         branches = replace(branches, rating_mva=np.full(len(branches.rating_mva), 1e-9))
         point = replace(point, network=replace(point.network, buses=buses, branches=branches))
         self._sizes = {"bus": len(buses.number), "branch": len(branches.rating_mva)}
-        self._screener = OutageScreener(point, ContingencyOptions(max_listed_violations=10**9, **options))
+        self._screener = SingleOutageScreener(point, ContingencyOptions(max_listed_violations=10**9, **options))
 
     def solve_outage(self, outage):
         """Return the same as the function of this name."""

@@ -15,8 +15,8 @@ from tdopf.model.contingency import OperatingPoint, Outage
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.results.derived_files import derive_file
-from tdopf.solver.contingency.screening import OutageScreener
 from testbed.grids import RAW_TRANSMISSION, write_grid_directory
+from testbed.screening import SingleOutageScreener
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
 
@@ -329,5 +329,5 @@ def test_missing_values_in_unused_rows_reach_no_derived_value(tmp_path):
     prices = decode_table(derive_file("prices.parquet", grid.header, network, files))
     assert prices["energy_per_mwh"].to_pylist()[:3] == pytest.approx([40] * 3, abs=0.1)
     assert prices["loss_per_mwh"].null_count == 0
-    screener = OutageScreener(OperatingPoint(network, decode_transmission_solution(grid.header, files)))
+    screener = SingleOutageScreener(OperatingPoint(network, decode_transmission_solution(grid.header, files)))
     assert screener.screen_outage(Outage(False, 1)).status == "islanding"

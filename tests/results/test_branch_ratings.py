@@ -11,11 +11,11 @@ from tdopf.model.branch_ratings import compute_end_limits, override_ratings, sel
 from tdopf.model.contingency import OperatingPoint, Outage
 from tdopf.model.errors import InputError
 from tdopf.model.island_balance import has_feasible_power_flow
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.verification.findings import Findings
 from tdopf.verification.transmission import check_transmission, compute_branch_flows
 from testbed.oracle.monolithic import solve_monolithic
 from testbed.oracle.outages import StateReader
+from testbed.screening import SingleOutageScreener
 from tests.support.transmission_networks import LEAF_BRANCH, LEAF_BUS, add_current_limits, create_network, update_rows
 
 INF, NAN = np.inf, np.nan
@@ -69,7 +69,7 @@ def test_screening_limits_the_current_at_the_post_outage_voltage(point):
     limits = np.column_stack([np.full(len(branches.rating_mva), INF)] * 2)
     limits[LEAF_BRANCH, 1] = 10.0
     network = replace_branches(point.network, rating_mva=limits[:, 0], max_mva_per_pu=limits)
-    result = OutageScreener(replace(point, network=network)).screen_outage(outage)
+    result = SingleOutageScreener(replace(point, network=network)).screen_outage(outage)
     (violation,) = (each for each in result.violations if each.element.startswith("branch"))
     assert (violation.element, violation.bound) == ("branch.1", pytest.approx(10 * voltage_pu[LEAF_BUS]))
     assert voltage_pu[LEAF_BUS] != pytest.approx(1, abs=1e-2)

@@ -10,11 +10,11 @@ import pytest
 from tdopf.formats.matpower.reader import parse_matpower, read_matpower
 from tdopf.model.contingency import OperatingPoint, Outage, list_outages
 from tdopf.model.minimal import build_minimal_network
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.contingency.sources import list_sources
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.oracle.outages import StateReader, solve_outage
+from testbed.screening import SingleOutageScreener
 from tests.support.transmission_networks import (
     LEAF_BRANCH,
     LEAF_BUS,
@@ -31,7 +31,7 @@ def solve_point(network):
 
 
 def screen_all(point, **options):
-    screener = OutageScreener(point, ContingencyOptions(**options))
+    screener = SingleOutageScreener(point, ContingencyOptions(**options))
     return {outage.name: screener.screen_outage(outage) for outage in list_outages(point.network)}
 
 
@@ -105,7 +105,7 @@ def test_voltage_collapse_is_reported_and_leaves_no_trace():
     assert solve_outage(point, Outage(False, LEAF_BRANCH)) is None
     assert [name for name, result in results.items() if result.status == "not_converged"] == ["branch.1"]
     for outage in list_outages(network):
-        assert OutageScreener(point).screen_outage(outage) == results[outage.name]
+        assert SingleOutageScreener(point).screen_outage(outage) == results[outage.name]
 
 
 def test_too_little_reserve_is_a_violation(point):

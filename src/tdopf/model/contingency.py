@@ -82,9 +82,5 @@ def get_outage(network: TransmissionNetwork, index: int) -> Outage:
     return Outage(index >= branch_count, index - branch_count if index >= branch_count else index)
 
 
-def get_outage_index(network: TransmissionNetwork, outage: Outage) -> int:
-    return outage.row + outage.is_generator * len(network.branches.in_service)
-
-
 def list_outages(network: TransmissionNetwork) -> list[Outage]:
     return [get_outage(network, index) for index in list_outage_indices(network).tolist()]

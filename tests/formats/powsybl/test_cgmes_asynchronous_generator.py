@@ -3,8 +3,8 @@
 import pytest
 
 from tdopf.model.contingency import OperatingPoint, Outage
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.transmission_only import solve_transmission
+from testbed.screening import SingleOutageScreener
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.support.cgmes_files import CgmesModel
 
@@ -36,5 +36,5 @@ def test_fixed_source_does_not_keep_an_island_supplied_in_screening(tmp_path, ou
     model.add_line("L2", "B", "C", bch=2e-4)
     model.add_equipment("EnergySource", "E", ["C"], {}, {"activePower": -1, "reactivePower": 0})
     network = apply_forecast(model, tmp_path, "element,in_service\ngen.G2,false\n")
-    result = OutageScreener(OperatingPoint(network, solve_transmission(network).solution)).screen_outage(outage)
+    result = SingleOutageScreener(OperatingPoint(network, solve_transmission(network).solution)).screen_outage(outage)
     assert (result.status, result.lost_load_mw, result.violations) == ("islanding", 300, ())

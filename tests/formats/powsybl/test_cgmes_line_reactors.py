@@ -6,8 +6,8 @@ import pytest
 
 from tdopf.model.contingency import OperatingPoint, Outage
 from tdopf.model.errors import InputError
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.transmission_only import solve_transmission
+from testbed.screening import SingleOutageScreener
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.support.cgmes_files import CgmesModel
 
@@ -52,7 +52,7 @@ def test_screened_outage_disconnects_the_reactor(tmp_path):
         branches=replace(network.branches, bus_shunt_mva=None),
     )
     actual, expected = (
-        OutageScreener(OperatingPoint(each, solution)).screen_outage(Outage(False, 1)).violations[0].value
+        SingleOutageScreener(OperatingPoint(each, solution)).screen_outage(Outage(False, 1)).violations[0].value
         for each in (network, without_reactor)
     )
     assert actual == pytest.approx(expected)
@@ -122,7 +122,7 @@ def test_screened_outage_disconnects_the_load(tmp_path, cells):
         branches=replace(network.branches, bus_load_mva=None),
     )
     actual, expected = (
-        OutageScreener(OperatingPoint(each, solution)).screen_outage(Outage(False, 1))
+        SingleOutageScreener(OperatingPoint(each, solution)).screen_outage(Outage(False, 1))
         for each in (replace(network, buses=buses), without_load)
     )
     assert actual.lost_load_mw == pytest.approx(10)
@@ -153,7 +153,7 @@ def test_line_outage_disconnects_a_source_with_its_load(tmp_path):
     network = apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,false\n")
     assert (network.buses.load_mw.sum(), network.generators.in_service.tolist()) == (300, [True, True, False])
     network = apply_forecast(model, tmp_path, "element,scale\n")
-    screener = OutageScreener(OperatingPoint(network, solve_transmission(network).solution))
+    screener = SingleOutageScreener(OperatingPoint(network, solve_transmission(network).solution))
     lost_mw = [screener.screen_outage(Outage(False, row)).lost_generation_mw for row in (0, 1)]
     assert lost_mw == pytest.approx([0, 15])
 

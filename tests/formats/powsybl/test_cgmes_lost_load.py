@@ -3,8 +3,8 @@
 import pytest
 
 from tdopf.model.contingency import OperatingPoint, Outage
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.transmission_only import solve_transmission
+from testbed.screening import SingleOutageScreener
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.support.cgmes_files import CgmesModel
 
@@ -13,7 +13,7 @@ pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl")
 
 def compute_lost_load(network, row):
     point = OperatingPoint(network, solve_transmission(network).solution)
-    return OutageScreener(point).screen_outage(Outage(False, row)).lost_load_mw
+    return SingleOutageScreener(point).screen_outage(Outage(False, row)).lost_load_mw
 
 
 def test_stated_load_is_divided_among_connected_loads(tmp_path):

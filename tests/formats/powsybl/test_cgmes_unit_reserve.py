@@ -15,8 +15,8 @@ from tdopf.local.solve import solve_grid
 from tdopf.model.contingency import Outage, create_operating_point
 from tdopf.model.element_index import index_grid
 from tdopf.model.ramps import remove_ramp_limits
-from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.transmission_only import solve_transmission
+from testbed.screening import SingleOutageScreener
 from tests.formats.powsybl.test_cgmes_generators import create_model_with_curve
 from tests.formats.powsybl.test_cgmes_terminal_limits import create_limited_unit
 from tests.formats.powsybl.test_powsybl import write_grid
@@ -35,7 +35,7 @@ def test_reserve_stays_within_the_maximum_of_the_unit(tmp_path, rows):
     table = f"element,measured_p_mw,p_mw\ngen.G1,,50\ngen.G2,,110\n{rows}".encode()
     forecast = parse_forecast(table, index_grid(replace(grid, header=header)))
     solution = solve_transmission(forecast.transmission).solution
-    screener = OutageScreener(create_operating_point(header, remove_ramp_limits(forecast), solution))
+    screener = SingleOutageScreener(create_operating_point(header, remove_ramp_limits(forecast), solution))
     bounds_mw = [
         [each.bound for each in screener.screen_outage(Outage(True, row)).violations if each.limit == "p_max"]
         for row in range(4)

@@ -6,7 +6,7 @@ from tdopf.formats.result.decoding import decode_transmission_solution
 from tdopf.local.solve import solve_grid
 from tdopf.model.contingency import Outage, create_operating_point
 from tdopf.model.element_index import index_grid
-from tdopf.solver.contingency.screening import OutageScreener
+from testbed.screening import SingleOutageScreener
 from tests.support.raw_files import format_raw_text
 
 
@@ -25,4 +25,4 @@ def test_stopped_converter_does_not_raise_the_voltage_limit(tmp_path):
     forecast = parse_forecast(b"element,scale\n", index_grid(grid))
     files = solve_grid(grid, forecast, process_count=1)
     point = create_operating_point(grid.header, forecast.transmission, decode_transmission_solution(grid.header, files))
-    assert not OutageScreener(point).screen_outage(Outage(False, 3)).violations
+    assert not SingleOutageScreener(point).screen_outage(Outage(False, 3)).violations

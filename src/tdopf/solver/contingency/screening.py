@@ -8,7 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
-from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, get_outage_index
+from tdopf.model.contingency import OperatingPoint
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.screening import (
     ScreeningFindings,
@@ -27,7 +27,6 @@ from tdopf.solver.contingency.gradients import Gradients, compute_gradients
 from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.lane_solver import FinishedLanes, LaneSolver
 from tdopf.solver.contingency.lanes import allocate_lanes
-from tdopf.solver.contingency.report import list_outage_results
 from tdopf.solver.contingency.states import StateAssembler
 from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS, ContingencyOptions
 from tdopf.solver.transmission.formulation import build_formulation
@@ -85,11 +84,6 @@ class OutageScreener:
                 )
             )
             yield merge_findings(query, parts)
-
-    def screen_outage(self, outage: Outage) -> OutageResult:
-        options, indices = self._options, np.array([get_outage_index(self._point.network, outage)])
-        query = ScreeningQuery(indices, options.reported_overload, options.reported_voltage_excess_pu)
-        return list_outage_results(self._point, self.screen_outages(query), options)[0]
 
     def compute_factors(self, terminal_pairs: IntegerArray, bus_pairs: IntegerArray) -> tuple[ComplexArray, FloatArray]:
         """Return [pair, end, (P, Q)] for the pairs (outage index, terminal) and (outage index, bus index), per unit.
