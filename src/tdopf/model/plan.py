@@ -124,7 +124,7 @@ class Plan:
     feeder_p_mw: FloatArray  # Each feeder's draw.
     price_per_mwh: FloatArray  # Per bus; NaN out of service.
     unserved_mw: FloatArray  # One total per interval, of buses and feeders.
-    cost: float  # In $ over the horizon, with penalties and secondary costs.
+    cost: float  # In $ over the horizon, of generators, DERs, batteries, reserve and shed load.
     transfer: PlanTransfer
     iteration_count: int
     solve_path: tuple[str, ...]  # "stage:outcome:iterations" of each run.

@@ -114,8 +114,10 @@ class SecurityPasses:
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
         solution = replace(result.unpriced_solution, security_rows=price_rows(iterate.point, self._task.policy))
-        warm_start = attach_rows(result.warm_start, CarriedRows(self._final_rows, self._reserve))
-        return replace(result, unpriced_solution=solution, warm_start=warm_start)
+        return replace(result, unpriced_solution=solution, warm_start=self.attach_final_rows(result.warm_start))
+
+    def attach_final_rows(self, warm_start: bytes) -> bytes:
+        return attach_rows(warm_start, CarriedRows(self._final_rows, self._reserve))
 
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, unpriced_tolerance: float) -> bool:
         options, assessment = self._options, screening.assessment

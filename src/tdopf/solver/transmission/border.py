@@ -55,6 +55,7 @@ class Border:
         steps = (_SLOT_COUNT * (vertex_count + np.arange(len(generators)))[:, None] + np.arange(2)).ravel()
         unknown_of_variable[self._proxied], self._force_unknown = steps, steps + 2
         self._unknown_of_variable, self.vertex_count = unknown_of_variable, vertex_count + len(generators)
+        self.force_unknown = unknown_of_variable + 2  # By the index in x of a proxied generator's P or Q.
         self.negative_count = sum(map(len, self._term_unknowns)) + len(steps)
 
         terms = np.concatenate([own[each.entry_term] for own, each in zip(self._term_unknowns, patterns, strict=True)])

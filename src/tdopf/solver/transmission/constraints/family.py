@@ -6,6 +6,7 @@ the instance that ``evaluate_rows`` has returned.
 # ruff: noqa: B027
 
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from typing import ClassVar, NamedTuple, Self
 
 import numpy as np
@@ -84,6 +85,38 @@ class Elimination(ABC):
     def list_responses(self) -> list[Responses]:
         """Return what ``expand_solution`` adds to the P and Q of proxied generators, which must not see the prices."""
         return []
+
+
+class CoupledStep(NamedTuple):
+    solution: FloatArray  # Of the condensed system.
+    variables: IntegerArray  # Distinct indices in x,
+    steps: FloatArray  # and what they move by in addition to the expansion of ``solution``.
+    row_steps: FloatArray  # The derivative of the family's rows along the whole step.
+
+
+class IterativeElimination(Elimination):
+    """Its terms would fill the factorization, which therefore only preconditions them. A problem has at most one."""
+
+    @abstractmethod
+    def solve_coupling(
+        self,
+        gradient: FloatArray,
+        right_hand_side: FloatArray,
+        solve_condensed: Callable[[FloatArray], FloatArray],
+        force_unknown: IntegerArray | None,
+        barrier: float,
+    ) -> CoupledStep:
+        """Solve the condensed system with these terms, as accurately as ``barrier`` needs.
+
+        It may overwrite ``right_hand_side``, and the proxies' forces in ``gradient`` are still missing.
+        ``force_unknown`` is that of the border, if there is one.
+        """
+
+    def add_matrix_terms(self, diagonal: FloatArray, edge_blocks: FloatArray) -> None: ...
+
+    def add_terms(self, gradient: FloatArray, right_hand_side: FloatArray) -> None: ...
+
+    def expand_solution(self, gradient: FloatArray, solution: FloatArray, dx: FloatArray) -> None: ...
 
 
 class ConstraintFamily(ABC):

@@ -1,0 +1,99 @@
+"""A reduced feeder is a load at its bus, and a generator for each group of DERs and each direction of a battery.
+
+The calibration gives its losses, the gain from a DER's output to its draw, its curtailment and its voltage window.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
+from tdopf.model.plan import FeederCalibration, Horizon
+from tdopf.model.transmission import Buses
+
+_GAIN_RANGE = (0.85, 1.15)  # A ratio of a DER's price to its bus's that is outside it is due to a limit, not to losses.
+_SMALLEST_PRICE_PER_MWH = 5.0  # At a smaller bus price, the secondary costs distort that ratio.
+_CURTAILMENT_MARGIN_PER_MWH = 1.0  # DERs that are curtailed at a bus price this far above their offer meet a limit.
+_LARGEST_LOAD_RATIO = 3.0  # Losses follow the load up to this multiple of the calibration's.
+_WINDOW_MARGIN_PU, _SMALLEST_WINDOW_PU = 0.005, 0.002  # A window is narrowed, but keeps this around the last voltage.
+_TAP_REACH_PU_PER_HOUR = 0.3  # Regulators shift a window at this rate.
+_WINDOW_HOURS = 1.0  # Windows of the last solution say nothing about intervals that start later.
+
+
+class ReducedFeeders:
+    """Arrays are [interval, feeder] or [interval, group] unless their comment says otherwise."""
+
+    def __init__(self, horizon: Horizon) -> None:
+        totals, groups, batteries = horizon.feeders, horizon.der_groups, horizon.batteries
+        self._horizon, self._calibration = horizon, horizon.calibration or _create_unknown_calibration(horizon)
+        calibration, count = self._calibration, len(totals.bus_index)
+        self.in_service = totals.in_service & [each.buses.in_service[totals.bus_index] for each in horizon.networks]
+        bus_price = np.append(calibration.bus_price_per_mwh, np.nan)  # The last is that of a transmission generator.
+        # Per group, and per battery: the fall of the feeder's draw per MW of its output.
+        self.group_gain = _compute_gains(calibration.group_price_per_mwh, bus_price[groups.feeder_index])
+        self.battery_gain = _compute_gains(calibration.battery_price_per_mwh, bus_price[batteries.feeder_index])
+
+        is_der = batteries.feeder_index >= 0
+        output_mw = _sum_by_feeder(groups.feeder_index, self.group_gain * calibration.group_p_mw, count)
+        battery_mw = (self.battery_gain * calibration.battery_p_mw)[is_der]
+        output_mw += _sum_by_feeder(batteries.feeder_index[is_der], battery_mw, count)
+        loss_mva = calibration.boundary_mva + output_mw + 1j * calibration.der_q_mvar - calibration.load_mva
+        self._is_calibrated = np.isfinite(loss_mva)
+        loss_mva, load_mw = np.where(self._is_calibrated, loss_mva, 0), calibration.load_mva.real
+        ratio = np.divide(totals.load_mva.real, load_mw, out=np.ones(self.in_service.shape), where=load_mw > 0)
+        # The reactive part is mostly that of capacitors.
+        loss_mva = loss_mva.real * ratio.clip(0, _LARGEST_LOAD_RATIO) + 1j * loss_mva.imag
+        self.load_mva: ComplexArray = self.in_service * (totals.load_mva + loss_mva)  # The draw with idle DERs.
+        self.q_range_mvar = self.in_service * np.array([totals.q_min_mvar, totals.q_max_mvar])
+        self.q_reference_mvar = np.nan_to_num(calibration.der_q_mvar).clip(*self.q_range_mvar)
+
+        is_limited = bus_price[groups.feeder_index] > groups.cost_per_mwh[0] + _CURTAILMENT_MARGIN_PER_MWH
+        is_limited &= (calibration.group_p_mw < calibration.group_p_max_mw) & (groups.cost_per_mw2h[0] == 0)
+        used = np.divide(
+            calibration.group_p_mw, calibration.group_p_max_mw, out=np.ones(len(is_limited)), where=is_limited
+        )
+        p_max_mw = np.maximum(groups.p_max_mw * used.clip(0, 1), groups.p_min_mw)
+        self.group_range_mw = self.in_service[:, groups.feeder_index] * np.array([groups.p_min_mw, p_max_mw])
+
+    def attach_feeders(self, interval: int, has_windows: bool) -> Buses:
+        """Return the buses of ``interval`` with the feeders' loads, and within their windows if ``has_windows``."""
+        horizon, calibration, totals = self._horizon, self._calibration, self._horizon.feeders
+        buses, load_mva = horizon.networks[interval].buses, self.load_mva[interval]
+        buses = replace(
+            buses,
+            load_mw=buses.load_mw + np.bincount(totals.bus_index, load_mva.real, len(buses.number)),
+            load_mvar=buses.load_mvar + np.bincount(totals.bus_index, load_mva.imag, len(buses.number)),
+        )
+        hours = horizon.duration_hours[: interval + 1]
+        if not has_windows or hours[:-1].sum() >= _WINDOW_HOURS:
+            return buses
+        widening = _TAP_REACH_PU_PER_HOUR * (hours[0] + hours[:-1].sum()) * totals.has_regulator - _WINDOW_MARGIN_PU
+        voltage_pu = np.where(self._is_calibrated & self.in_service[interval], calibration.voltage_pu, np.nan)
+        voltage_pu = voltage_pu.clip(buses.voltage_min_pu[totals.bus_index], buses.voltage_max_pu[totals.bus_index])
+        lowest_pu, highest_pu, window_pu = (
+            buses.voltage_min_pu.copy(),
+            buses.voltage_max_pu.copy(),
+            calibration.window_pu,
+        )
+        np.fmax.at(lowest_pu, totals.bus_index, np.minimum(window_pu[0] - widening, voltage_pu - _SMALLEST_WINDOW_PU))
+        np.fmin.at(highest_pu, totals.bus_index, np.maximum(window_pu[1] + widening, voltage_pu + _SMALLEST_WINDOW_PU))
+        return replace(buses, voltage_min_pu=lowest_pu, voltage_max_pu=highest_pu)
+
+
+def _sum_by_feeder(feeder_index: IntegerArray, values: FloatArray, count: int) -> FloatArray:
+    return np.bincount(feeder_index, values, count).astype(float)
+
+
+def _compute_gains(own_price: FloatArray, bus_price: FloatArray) -> FloatArray:
+    is_significant = abs(bus_price) > _SMALLEST_PRICE_PER_MWH
+    ratio = np.divide(own_price, bus_price, out=np.ones(len(own_price)), where=is_significant)
+    return np.where((ratio > _GAIN_RANGE[0]) & (ratio < _GAIN_RANGE[1]), ratio, 1.0)
+
+
+def _create_unknown_calibration(horizon: Horizon) -> FeederCalibration:
+    feeder, group, battery = (
+        np.full(len(rows), np.nan)
+        for rows in (horizon.feeders.bus_index, horizon.der_groups.feeder_index, horizon.batteries.feeder_index)
+    )
+    power, window = feeder.astype(complex), np.array([feeder, feeder])
+    return FeederCalibration(power, power, feeder, feeder, feeder, window, group, group, group, battery, battery)

@@ -1,0 +1,64 @@
+"""The optimum of a horizon's problem as a ``Plan``."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.plan import Plan
+from tdopf.model.solution import TransmissionSolution
+from tdopf.solver.master.path import SolvePath
+from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.storage import compute_stored_energy
+from tdopf.solver.plan.transfer import build_transfer, compute_opportunity_costs
+from tdopf.solver.transmission import equations
+from tdopf.solver.transmission.constraints.segments import CurveSegments
+from tdopf.solver.transmission.problem import MasterPoint
+from tdopf.solver.transmission.report import build_solution
+
+
+def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_start: bytes) -> Plan:
+    count, durations, network = model.interval_count, model.horizon.duration_hours, point.problem.network
+    solution = build_solution(point.problem, point.iterate, np.empty(0), np.empty(0))
+    p_mw = solution.generator_p_mw.reshape(count, -1)
+    generator_p_mw = model.sum_own_outputs(p_mw)
+    battery_p_mw = p_mw[:, model.battery_rows].sum(axis=1) / model.feeders.battery_gain
+    return Plan(
+        generator_p_mw=generator_p_mw,
+        group_p_mw=p_mw[:, model.group_rows] / model.feeders.group_gain,
+        battery_p_mw=battery_p_mw,
+        battery_stored_mwh=compute_stored_energy(model.horizon.batteries, battery_p_mw, durations),
+        feeder_p_mw=model.compute_feeder_draws(p_mw).real,
+        price_per_mwh=np.where(network.buses.in_service, solution.price_per_mwh, np.nan).reshape(count, -1),
+        unserved_mw=_sum_shed_load(solution, count),
+        cost=float(durations @ compute_interval_costs(model, point)),
+        transfer=build_transfer(model, compute_opportunity_costs(model, point), generator_p_mw, battery_p_mw),
+        iteration_count=path.iteration_count,
+        solve_path=tuple(map(str, path.entries)),
+        warm_start=warm_start,
+    )
+
+
+def compute_interval_costs(model: HorizonModel, point: MasterPoint) -> FloatArray:
+    """Return the $/h of each island: of its offers, its reserve, its shed load and its reserve's shortfall."""
+    network, formulation, generation = point.problem.network, point.formulation, point.iterate.generation
+    count, row_count = (
+        len(network.buses.number) // len(model.islands[0].buses.number),
+        len(network.generators.bus_index),
+    )
+    costs = formulation.epigraph_cost * np.nan_to_num(
+        point.constraints.get_family(CurveSegments)[0].compute_epigraphs(generation), neginf=0.0
+    )
+    for axis, polynomial in enumerate((formulation.cost_polynomial, formulation.reactive_cost_polynomial)):
+        costs += equations.evaluate_costs(polynomial, generation, axis)[0]
+    # The converters' rows are those of every island's from ends, and then of the to ends.
+    totals = costs[:row_count].reshape(count, -1).sum(axis=1) + costs[row_count:].reshape(2, count, -1).sum(axis=(0, 2))
+    solution = build_solution(point.problem, point.iterate, np.empty(0), np.empty(0))
+    totals += model.shortage.lost_load_price_per_mwh * _sum_shed_load(solution, count)
+    if (reserves := network.reserves) and (reserve_mw := solution.reserve_mw) is not None:
+        shortfall_mw = (reserves.requirement_mw - reserves.is_member @ reserve_mw).clip(0)
+        totals += (reserves.cost_per_mwh * reserve_mw).reshape(count, -1).sum(axis=1)
+        totals += (reserves.shortfall_price_per_mwh or 0.0) * shortfall_mw.reshape(count, -1).sum(axis=1)
+    return totals
+
+
+def _sum_shed_load(solution: TransmissionSolution, count: int) -> FloatArray:
+    return np.zeros(count) if solution.shed_mva is None else solution.shed_mva.real.reshape(count, -1).sum(axis=1)

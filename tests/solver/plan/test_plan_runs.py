@@ -1,0 +1,89 @@
+"""The Newton step, the warm starts, the failures and the N-1 rows of a plan."""
+
+import numpy as np
+import pytest
+
+from tdopf.model.plan import PlanFailure
+from tdopf.model.security import SecurityPolicy
+from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
+from tdopf.solver.transmission.newton import NewtonSystem
+from tdopf.solver.transmission.start import build_cold_start
+from testbed.security import NetworkScreening, solve_secured
+from tests.support.horizons import LOAD_SCALES, add_battery, create_horizon, create_one_bus_horizon, update_interval
+from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
+
+
+@pytest.mark.parametrize("variant", ["base", "all_generator_features", "dc_lines", "reserves", "polygons"])
+def test_direction_cancels_every_residual_to_first_order(variant):
+    horizon, rng = add_battery(create_horizon(NETWORK_VARIANTS[variant](create_network()))), np.random.default_rng(0)
+    problem = HorizonModel(horizon, has_windows=False).build_problem(PLAN_OPTIONS)
+    iterate = build_cold_start(problem)
+    iterate.y[:] = rng.normal([50, 0], 0.1, iterate.y.shape)
+    iterate.z[:] *= 1e-8 * rng.uniform(0.5, 2, len(iterate.z))  # The Krylov method's tolerance follows the barrier.
+    iterate.s[:] *= 1e-9
+    system = NewtonSystem(problem.evaluate_point(iterate))
+    direction = system.compute_direction(1e-9)
+
+    def evaluate_residuals(length):
+        point = problem.evaluate_point(iterate.add_multiple(length, direction))
+        return np.hstack([point.stationarity, point.balance.ravel(), point.slack_residual])
+
+    assert system.regularization == 0
+    derivative = (evaluate_residuals(1e-6) - evaluate_residuals(-1e-6)) / 2e-6
+    np.testing.assert_allclose(derivative, -evaluate_residuals(0), rtol=1e-5, atol=1e-5)
+
+
+def test_warm_start_gives_the_same_plan():
+    previous = solve_plan(add_battery(create_horizon(create_network())))
+    horizon = add_battery(create_horizon(create_network(), 1.01 * np.array(LOAD_SCALES)), stored_mwh=3.5)
+    warm, cold = solve_plan(horizon, previous.warm_start), solve_plan(horizon)
+    assert [stage.rpartition(":")[0] for stage in warm.solve_path] == ["warm:converged"]
+    assert warm.cost == pytest.approx(cold.cost, rel=2e-6)
+
+
+def test_warm_start_of_another_network_is_rejected():
+    previous = solve_plan(create_one_bus_horizon([100] * 5, [20]))
+    plan = solve_plan(create_horizon(create_network()), previous.warm_start)
+    assert [stage.rpartition(":")[0] for stage in plan.solve_path] == ["warm:rejected", "cold:converged"]
+
+
+def test_later_surplus_is_a_failure_within_the_budget():
+    horizon = update_interval(create_one_bus_horizon([100] * 2, [20]), 1, "generators", 0, p_min_mw=150)
+    failure = solve_plan(horizon, iteration_budget=30)
+    assert isinstance(failure, PlanFailure)
+    assert failure.reason.startswith("did not converge")
+    assert failure.iteration_count <= 30
+
+
+def test_observer_can_abandon_a_plan():
+    def abandon_plan(report):
+        if report.iteration == 3:
+            raise TimeoutError
+
+    with pytest.raises(TimeoutError):
+        solve_plan(create_horizon(create_network()), observe_iteration=abandon_plan)
+
+
+def test_generator_starts_ramping_for_an_outage_that_binds_later():
+    """Two parallel lines supply a load. After the loss of one, the other carries 80 MVA."""
+    network = update_rows(create_network(), "buses", ..., in_service=np.arange(12) < 2, load_mw=0, load_mvar=0)
+    network = update_rows(network, "buses", 1, load_mw=100)
+    network = update_rows(network, "branches", ..., in_service=np.arange(17) >= 15, rating_mva=80)
+    network = update_rows(
+        network, "generators", ..., in_service=np.arange(5) < 2, bus_index=np.arange(5) % 2, p_min_mw=0
+    )
+    network = update_rows(network, "generators", 1, cost_polynomial=[0, 60, 0])
+    horizon = create_horizon(network, (0.7, 0.75, 1.3), (np.inf, 80.0), [0.25] * 3)
+    policy = SecurityPolicy(is_generator_selected=np.zeros(5, bool))
+    tasks = [NetworkScreening(each, policy) for each in horizon.networks]
+    needed_mw = solve_secured(horizon.networks[2], policy)[0].solution.generator_p_mw[1]
+    assert needed_mw > 45
+    assert solve_plan(horizon).generator_p_mw[0, 1] < 0.01
+
+    plan = solve_plan(horizon, security=tasks)
+    np.testing.assert_allclose(plan.generator_p_mw[:, 1], needed_mw - np.array([40, 20, 0]), atol=0.5)
+    assert plan.transfer.generator_p_min_mw[1] == pytest.approx(needed_mw - 40, abs=1.0)
+    warm = solve_plan(horizon, plan.warm_start, security=tasks)
+    assert warm.solve_path[0].startswith("warm:converged")
+    np.testing.assert_allclose(warm.generator_p_mw, plan.generator_p_mw, atol=0.5)
