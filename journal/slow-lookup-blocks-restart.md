@@ -12,7 +12,9 @@ With the resolver's default timeout of 5 s, every new connection still failed, a
 tdopf would not reach etcd, whose own dial timeout includes the lookup. Every process, etcd too, now gets `RES_OPTIONS="timeout:1 attempts:5"`, unless
 the operator has set that variable. Lookups still take 2 s if two name servers are down, and an etcd that was built without the C library ignores it.
 
-**Open.** In one CI run, a former leader's queue of heartbeats drained at one per lookup. Each named a commit index that the emptied member lacked, so
-that member crashed three times, 13 s apart, and `wait_until_ready` failed early. The test now waits for the rejoin through such failures, for the same 90 s.
+**Delayed heartbeats.** In one CI run, a former leader's queue of heartbeats drained at one per lookup. Each named a commit index that the emptied member lacked, so
+that member crashed three times, 13 s apart, and `wait_until_ready` failed. A member that knows a later term ignores them. So an emptied member first runs without
+its peer port, and receives only through the streams that it opens itself, until its log has a term. That costs one more start of etcd.
+Rejected: waiting for the queue to drain, which nothing reports; and a new identity, which changes the membership.
 
-**Tests.** Those in `tests/cluster/supervisor/test_name_server_failure.py`.
+**Tests.** Those in `tests/cluster/supervisor/test_name_server_failure.py`, and the last of `test_etcd_rejoin.py`, which repeats one old heartbeat throughout a rejoin.

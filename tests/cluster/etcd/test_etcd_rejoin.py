@@ -2,9 +2,13 @@
 
 import asyncio
 import socket
+import threading
+from contextlib import contextmanager, suppress
 
+import httpx
 import pytest
 
+from tdopf.cluster.etcd.membership import get_peer_url
 from tdopf.cluster.etcd.messages import EtcdError, Put, encode_transaction
 from tdopf.filesystem.origin import mark_as_original
 from testbed.cluster import find_etcd_leader, start_cluster, wait_until
@@ -131,3 +135,55 @@ def test_unrecognized_old_disk_catches_up_under_a_leader_that_knew_its_newer_log
             cluster.start_node(name, wait=False)
             wait_until(lambda: cluster.get_status().ready)
             assert read_replica(cluster, name) == name.encode()
+
+
+def encode_varint(value):
+    return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7) if value > 0x7F else bytes([value])
+
+
+@contextmanager
+def repeat_heartbeat(cluster, follower):
+    """Keep delivering the leader's present heartbeat to ``follower``, as the leader's queue does after slow dials."""
+    status = cluster.run(lambda each: each.etcd.endpoints.post_to_member(follower.address, "maintenance/status", {}))
+    header = status["header"]
+    # The fields of raftpb.Message: the type (MsgHeartbeat), the recipient, the sender, the term and the commit index.
+    fields = {1: 8, 2: header["member_id"], 3: status["leader"], 4: status["raftTerm"], 8: status["raftAppliedIndex"]}
+    message = b"".join(bytes([number << 3]) + encode_varint(int(value)) for number, value in fields.items())
+    headers = {"X-Etcd-Cluster-ID": f"{int(header['cluster_id']):x}", "X-Server-Version": status["version"]}
+    is_stopped, status_codes = threading.Event(), []
+
+    def send_heartbeats():
+        with httpx.Client(verify=cluster.directory.create_tls_context(server_side=False), trust_env=False) as client:
+            while not is_stopped.wait(0.005):
+                with suppress(httpx.HTTPError):
+                    response = client.post(f"{get_peer_url(follower)}/raft", content=message, headers=headers)
+                    status_codes.append(response.status_code)
+
+    (thread := threading.Thread(target=send_heartbeats)).start()
+    try:
+        yield status_codes
+    finally:
+        is_stopped.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("needs_snapshot", [False, True])
+def test_emptied_member_ignores_delayed_heartbeats_of_a_former_leader(tmp_path, needs_snapshot):
+    async def write_entries(context):
+        for _ in range(51):  # A leader keeps 5,000 entries.
+            await asyncio.gather(*(context.etcd.put("other", b"", timeout=60) for _ in range(101)))
+
+    with start_cluster(tmp_path, roles=["etcd"], settings={"etcd": {"snapshot_count": 50}}) as cluster:
+        put_value(cluster, b"saved")
+        if needs_snapshot:
+            cluster.run(write_entries)
+        leader_name = cluster.run(find_etcd_leader)
+        follower = next(node for node in cluster.config.nodes if node.name != leader_name)
+        with repeat_heartbeat(cluster, follower) as status_codes:
+            cluster.stop_node(follower.name)
+            cluster.erase_disk(follower.name)
+            status_codes.clear()
+            cluster.start_node(follower.name)
+            wait_until(lambda: 204 in status_codes)
+        assert "tocommit" not in cluster.read_log(follower.name)
+        assert read_replica(cluster, follower.name) == b"saved"

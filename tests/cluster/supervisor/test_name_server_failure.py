@@ -14,8 +14,6 @@ from contextlib import contextmanager
 
 import pytest
 
-from tdopf.cluster.supervisor.messages import ClusterError
-from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
 from testbed.network import create_network
 
@@ -87,20 +85,11 @@ def test_storage_node_restarts_without_the_first_name_server(tmp_path, monkeypat
 
 
 def test_host_with_an_empty_etcd_disk_rejoins_without_the_first_name_server(tmp_path):
-    def is_ready(cluster):
-        # A former leader's queued heartbeats can crash the empty member three times, which ends one wait early.
-        try:
-            cluster.wait_until_ready(timeout=30)
-        except ClusterError as error:
-            print(error)
-            return False
-        return True
-
     def check_restart(cluster):
         cluster.get_host("c").kill_all()
         cluster.get_host("c").erase_disk("etcd-2")
         cluster.start_host("c")
-        wait_until(lambda: is_ready(cluster), timeout=90)
+        cluster.wait_until_ready(timeout=90)
 
     with ThreadPoolExecutor(1) as executor:
         executor.submit(list_stopped_pids, tmp_path, check_restart).result()

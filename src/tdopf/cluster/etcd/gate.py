@@ -242,9 +242,9 @@ class EtcdGate:
     async def _rejoin_cluster(self) -> int:
         self._recovery_id = None
         try:
-            binary, peer_urls = await prepare_rejoin(self._member, self._context.config, self._context.rpc)
+            plan = await prepare_rejoin(self._member, self._context.config, self._context.rpc)
         except UnavailableError as error:
             self._member.double_timeouts()
             raise EtcdError(f"no other member's log could be read: {error}") from error
         logger.info("etcd member rejoined", extra={"node": self._member.config.name})
-        return await self._member.run_until_exit(binary, peer_urls)
+        return await self._member.run_until_exit(plan.binary, plan.peer_urls, has_lost_log=plan.has_lost_log)

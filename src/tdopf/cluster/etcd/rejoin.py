@@ -8,6 +8,7 @@ import asyncio
 import logging
 from contextlib import suppress
 from enum import Enum, auto
+from typing import NamedTuple
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
@@ -43,16 +44,20 @@ class _LogComparison(Enum):
     UNKNOWN = auto()
 
 
+class RejoinPlan(NamedTuple):
+    binary: EtcdBinary
+    peer_urls: dict[str, str]  # The member's ``initial-cluster``.
+    has_lost_log: bool = False  # Its directory is empty, and it keeps the identity that has acknowledged entries.
+
+
 async def is_far_behind(member: EtcdMember) -> bool:
     """Return whether the stopped ``member``, whose supervisor has evidence, may be sent the leader's database."""
     statuses = await member.client.read_statuses(member.get_peers(), _LAG_TIMEOUT_SECONDS)
     return _may_receive_snapshot(member.evidence.applied_index, statuses)
 
 
-async def prepare_rejoin(
-    member: EtcdMember, config: ClusterConfig, rpc: RpcClient
-) -> tuple[EtcdBinary, dict[str, str]]:
-    """Make it safe to start the stopped ``member`` on its directory. Return its executable and ``initial-cluster``.
+async def prepare_rejoin(member: EtcdMember, config: ClusterConfig, rpc: RpcClient) -> RejoinPlan:
+    """Make it safe to start the stopped ``member`` on its directory.
 
     The directory is replaced only if it cannot be used, and only after the database that replaces it was verified.
     Raises ``UnavailableError`` if no peer's supervisor has read its log within the timeout.
@@ -76,7 +81,7 @@ async def prepare_rejoin(
         if _may_receive_snapshot(log.commit_index, statuses | await member.client.read_statuses(list(statuses))):
             sources = await member.comparer.find_sources(member.get_peers(), voter_count)
             await _choose_leader(member, sources, needs_new_term=False)
-        return binary, name_peer_urls(members, member.config)
+        return RejoinPlan(binary, name_peer_urls(members, member.config))
 
     binary = await member.find_binary_for_join()
     sources = await member.comparer.find_sources(member.get_peers(), voter_count)
@@ -89,7 +94,7 @@ async def prepare_rejoin(
     logger.log(level, "etcd member starts with an empty directory", extra=details)
     member.replace_directory(follows_barrier=True, has_diverged=comparison is _LogComparison.DIVERGED)
     member.machine.update_record(voter_tag=tag)
-    return binary, name_peer_urls(members, member.config)
+    return RejoinPlan(binary, name_peer_urls(members, member.config), has_lost_log=voter_id is not None)
 
 
 async def has_log_diverged(member: EtcdMember, config: ClusterConfig, rpc: RpcClient) -> bool:
