@@ -21,9 +21,21 @@ A slow link (three hosts) and a slow disk (five, without sites) have campaigns o
 A minority's fault lasts until every workload has run a whole cycle within it, so a slow machine covers as much as a fast one.
 `coverage.py` checks that it did.
 
-**Tests.** In `tests/cluster/history/`, each `test_*_campaign.py` runs one seed. `test_rules.py` and `test_checker.py` plant a
+**Tests.** In `tests/cluster/history/`, each campaign runs one seed. `test_rules.py` and `test_checker.py` plant a
 violation of each rule, including a changed file that is read once. `python -m benchmarks.history_campaign` runs other seeds and lengths.
 The campaign found [one bug](unconfirmed-leader-keeps-its-lease.md).
+
+**Duration.** The two partition campaigns took 707 and 818 s, and each fault waited for the study workload. A gateway pauses a batch's upload for up to 6 s while
+a priority forecast is pending, and the other workloads nearly always have one. The recorder gave up after 3 s, so one upload took 38 s and 19 attempts, and a cycle up to 61 s.
+
+| Change | Why it weakens nothing |
+|---|---|
+| A repeated upload of a batch has a timeout of 9 s | The first attempt keeps 3 s, so uploads are still abandoned in that pause |
+| A cycle's two batches, and the tables of each, are submitted concurrently | The requests are the same, and now also race with each other |
+| Each partition campaign is two tests, with every second fault | Each has a fault of the majority, a restoration, and all coverage requirements of the whole. A fault no longer follows those of the other half |
+
+At a load average of 30-46, the halves with sites take 207 and 206 s, and a minority's fault 19-34 s instead of 52-221 s. The changes were not measured apart.
+A campaign uses 5.2-5.8 cores, of which etcd has a quarter and the gateways a fifth.
 
 **Not covered.** Model versions, ramp limits, the admin token's rotation, old disks and
 several storage groups. A restored grid is not compared if it was deleted or added during the backup. The rule about tags still

@@ -49,6 +49,11 @@ The three-host campaign alone on 8 cores takes 383 s: 34 s to start, 216 s of fa
 workload ends each minority's fault, after 14-52 s; the others need at most 14 s. With the 105 s before the tests, that is 8 minutes. The other tests
 need 10,800 core-seconds.
 
+## Counting cores
+
+With 16 workers, the machine was full only while four campaigns ran, and half idle afterwards: 12,800 s of tests over 16 workers are 800 s. There are now 28 workers
+on 32 cores, and a campaign counts as five of them. The [six campaigns](history-campaign.md) start first, and the other workers start as those end.
+
 ## Not done
 
 | Option | Possible gain | Why not |

@@ -173,6 +173,9 @@ class Scenario:
     has_sites: bool = False  # Five hosts are then two sites and a witness.
     # A key of SLOW_FAULTS, which is then the only fault. Its cycles take several times as long as another fault's.
     slow_resource: str | None = None
+    # Campaigns with each ``part_index`` below ``part_count`` together inject every fault once.
+    part_index: int = 0
+    part_count: int = 1
 
     def select_faults(self) -> dict[str, Injector]:
         if self.slow_resource:
@@ -183,4 +186,4 @@ class Scenario:
             site_name = name.replace("_host", "_site")
             is_replaced = self.has_sites and site_name in SITE_FAULTS
             injectors |= {site_name: SITE_FAULTS[site_name]} if is_replaced else {name: inject_fault}
-        return injectors
+        return dict(list(injectors.items())[self.part_index :: self.part_count])

@@ -12,6 +12,7 @@ from functools import partial
 
 import httpx
 
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Event, Operation, Phase, join_case_id, split_case_id
 
 INFEASIBLE_TABLE = b"feeder,element,scale\n,bus.*,50\n"
@@ -87,6 +88,9 @@ class Recorder:
         method, template = _ROUTES[event.operation]
         return method, template.format(grid=self.grid_name, time=forecast_time, revision=revision, **names), {}
 
+    def choose_timeout(self, event):
+        return _ROTATION_TIMEOUT_SECONDS if event.operation is Operation.ROTATE_TOKEN else _REQUEST_TIMEOUT_SECONDS
+
     def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, original=None, **fields):
         """Send and record one request. ``fields`` are the event's further fields, such as ``token``.
 
@@ -100,7 +104,7 @@ class Recorder:
         etag_path = self._format_etag_path(operation, event.scope)
         path = f"{url}/v1/{route}"
         headers = {"Authorization": f"Bearer {event.token}"} if event.token else {}
-        timeout = _ROTATION_TIMEOUT_SECONDS if operation is Operation.ROTATE_TOKEN else _REQUEST_TIMEOUT_SECONDS
+        timeout = self.choose_timeout(event)
         if operation is Operation.SUBMIT:
             event.digest = self.history.store_blob(table)
         try:
@@ -110,7 +114,9 @@ class Recorder:
             if operation is Operation.SUBMIT:
                 headers["Content-Type"] = "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"
                 query |= {"deadline": deadline} if deadline else {}
-                response = self._http.request(method, path, content=table, params=query, headers=headers)
+                response = self._http.request(
+                    method, path, content=table, params=query, headers=headers, timeout=timeout
+                )
             else:
                 response = self._http.request(
                     method, path, json=event.request or None, headers=headers, timeout=timeout
@@ -257,6 +263,18 @@ class Recorder:
 
 class StudyRecorder(Recorder):
     """Records studies, whose case IDs are ``study-REQUEST_ID`` or ``study-BATCH_ID.INDEX``."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._attempted_ids = set()
+
+    def choose_timeout(self, event):
+        """A gateway pauses a batch's upload for forecasts. The first attempt may time out in that pause, as any can."""
+        if event.operation is not Operation.SUBMIT or "." not in event.case_id:
+            return super().choose_timeout(event)
+        is_retry = event.case_id in self._attempted_ids
+        self._attempted_ids.add(event.case_id)
+        return super().choose_timeout(event) + is_retry * MAX_PAUSE_SECONDS
 
     def format_route(self, event):
         grid_path = f"grids/{self.grid_name}"

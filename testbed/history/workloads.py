@@ -1,7 +1,9 @@
 """Sequences of writes that a campaign repeats, each on a grid of its own. The checks, not these, judge the replies."""
 
+import itertools
 import random
 import secrets
+from concurrent.futures import ThreadPoolExecutor
 
 from tdopf.api.errors import UnavailableError
 from testbed.cluster import wait_until
@@ -121,25 +123,34 @@ class StudyWorkload(Workload):
         self.recorder = audit.create_study_recorder()
         self._case_ids: list[str] = []
         self._batch_ids: list[str] = []
+        self._batch_numbers = itertools.count()
 
     def run_cycle(self) -> None:
+        """Each upload of a batch pauses for the other workloads' forecasts, so independent ones are concurrent."""
+        with ThreadPoolExecutor(1) as executor:
+            withdrawal = executor.submit(self._withdraw_studies)
+            self._complete_studies()
+            withdrawal.result()
+
+    def _complete_studies(self) -> None:
         recorder, tables = self.recorder, self.audit.tables
         study = self._submit_study(f"study-{secrets.token_hex(8)}", self.generator.choice(tables), 600.0)
         batch_id = self._submit_batch(tables)
         self.publish_forecast()
         self._submit_study(f"study-{batch_id}.{len(tables):04}", tables[0])
-
-        withdrawn = self._submit_study(f"study-{secrets.token_hex(8)}", tables[0], 600.0)
-        recorder.retry_request(Operation.WITHDRAW, withdrawn.case_id)
-        cancelled_id = self._submit_batch(tables)
-        recorder.retry_request(Operation.CANCEL_BATCH, batch_id=cancelled_id)
-        self._submit_study(f"study-{cancelled_id}.{len(tables):04}", tables[0])
-
         recorder.wait_for_case(study)
         wait_until(
             lambda: recorder.retry_request(Operation.READ_BATCH, batch_id=batch_id).body.get("status") != "running",
             PROGRESS_TIMEOUT_SECONDS,
         )
+
+    def _withdraw_studies(self) -> None:
+        recorder, tables = self.recorder, self.audit.tables
+        withdrawn = self._submit_study(f"study-{secrets.token_hex(8)}", tables[0], 600.0)
+        recorder.retry_request(Operation.WITHDRAW, withdrawn.case_id)
+        cancelled_id = self._submit_batch(tables)
+        recorder.retry_request(Operation.CANCEL_BATCH, batch_id=cancelled_id)
+        self._submit_study(f"study-{cancelled_id}.{len(tables):04}", tables[0])
 
     def probe_gateway(self, url: str, generator: random.Random) -> None:
         """Read a recent study and a recent batch from ``url``."""
@@ -159,11 +170,11 @@ class StudyWorkload(Workload):
 
     def _submit_batch(self, tables: list[bytes]) -> str:
         """Create a batch with ``tables``, and one more study that is not submitted yet."""
-        self._batch_ids.append(batch_id := f"b{len(self._batch_ids)}")
+        self._batch_ids.append(batch_id := f"b{next(self._batch_numbers)}")
         request = {"study_count": len(tables) + 1, "stores_nodes": True}
         self.recorder.retry_request(Operation.CREATE_BATCH, batch_id=batch_id, request=request)
-        for index, table in enumerate(tables):
-            self._submit_study(f"study-{batch_id}.{index:04}", table)
+        with ThreadPoolExecutor(len(tables)) as executor:
+            list(executor.map(self._submit_study, [f"study-{batch_id}.{i:04}" for i in range(len(tables))], tables))
         return batch_id
 
 

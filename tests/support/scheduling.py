@@ -2,6 +2,7 @@
 
 A work unit is one test, or those of a file that use fixtures of module scope. Cluster tests have real timeouts, so they
 start first, and only on workers of normal CPU priority. The other workers run the CPU-bound tests meanwhile.
+Each worker stands for one core. A fault campaign uses several, so as many workers start only after it has ended.
 """
 
 import json
@@ -15,6 +16,8 @@ from xdist.scheduler import LoadGroupScheduling
 
 DURATIONS_PATH = Path(__file__).parents[1] / "durations.json"
 CLUSTER_DIRECTORIES = ("tests/api/", "tests/cluster/", "tests/deploy/", "tests/service/")
+CAMPAIGN_PATH = "tests/cluster/history/test_partition_campaign.py"
+CAMPAIGN_CORE_COUNT = 5
 DEFAULT_SECONDS = 30.0  # For a test without a record. Too early a start costs less than too late a one.
 QUICK_SECONDS = 2.0
 LOW_PRIORITY_STRIDE = 4
@@ -40,6 +43,10 @@ def is_cluster_test(node_id):
     return node_id.startswith(CLUSTER_DIRECTORIES)
 
 
+def is_campaign(node_id):
+    return node_id.startswith(CAMPAIGN_PATH)
+
+
 def has_low_priority(worker_id):
     return int(worker_id.removeprefix("gw")) % LOW_PRIORITY_STRIDE == LOW_PRIORITY_STRIDE - 1
 
@@ -52,14 +59,28 @@ def uses_module_fixture(item):
 class LongestFirstScheduling(LoadGroupScheduling):
     """A worker starts a test only once it has the next one. After a slow test, that next one is the shortest."""
 
+    def mark_test_complete(self, node, item_index, duration=0):
+        super().mark_test_complete(node, item_index, duration)
+        if is_campaign(self.collection[item_index]):
+            self.schedule()
+
+    def _list_pending_ids(self, node):
+        tests = (test for unit in self.assigned_work[node].values() for test in unit.items())
+        return [node_id.partition("@")[0] for node_id, is_complete in tests if not is_complete]
+
+    def _count_used_cores(self):
+        pending_ids = filter(None, map(self._list_pending_ids, self.nodes))
+        return sum(CAMPAIGN_CORE_COUNT if any(map(is_campaign, node_ids)) else 1 for node_ids in pending_ids)
+
     def _reschedule(self, node):
         if self._pending_of(self.assigned_work[node]) <= 1:
             super()._reschedule(node)
 
     def _assign_work_unit(self, node):
-        tests = (test for unit in self.assigned_work[node].values() for test in unit.items())
-        pending_ids = [node_id.partition("@")[0] for node_id, is_complete in tests if not is_complete]
-        scopes = reversed(self.workqueue) if estimate_seconds(pending_ids) > QUICK_SECONDS else self.workqueue
+        if not self.assigned_work[node] and self._count_used_cores() >= self.numnodes:
+            return
+        is_after_slow_test = estimate_seconds(self._list_pending_ids(node)) > QUICK_SECONDS
+        scopes = reversed(self.workqueue) if is_after_slow_test else self.workqueue
         accepts_cluster_tests = not has_low_priority(node.gateway.id)
         if scope := next((scope for scope in scopes if accepts_cluster_tests or not is_cluster_test(scope)), None):
             self.workqueue.move_to_end(scope, last=False)
@@ -115,7 +136,8 @@ def pytest_collection_modifyitems(config, items):
         config.hook.pytest_deselected(items=[item for scope in slow_scopes for item in units.pop(scope)])
     scopes = list(units)
     if config.getoption("loadgroup", False):
-        scopes.sort(key=lambda scope: (is_cluster_test(scope), estimate_seconds(node_ids[scope])), reverse=True)
+        scopes.sort(key=lambda scope: estimate_seconds(node_ids[scope]), reverse=True)
+        scopes.sort(key=lambda scope: (is_campaign(scope), is_cluster_test(scope)), reverse=True)
     items[:] = [item for scope in scopes for item in units[scope]]
 
 

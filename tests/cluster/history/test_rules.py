@@ -1,11 +1,14 @@
 """Each rule about requests accepts a correct synthetic history, and reports a violation that is planted in it."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from testbed.history.backups import Backup, check_restoration
 from testbed.history.checker import collect_messages, iterate_request_checks
 from testbed.history.events import RESULT_FILES, Event, Operation, Phase
+from testbed.history.faults import MAJORITY_FAULTS, Scenario
 from testbed.history.study_checks import iterate_study_checks
 
 FIRST, SECOND, THIRD = (f"2025-01-01T00:{minute}:00Z" for minute in (10, 15, 20))
@@ -329,3 +332,10 @@ def test_cancelled_batch_accepts_no_study():
 
 def test_equal_tables_of_a_batch_give_equal_results():
     assert find_violated_study_rules(build_batch_history(second_digest="study-b.0000")) == {"batch_results"}
+
+
+@pytest.mark.parametrize("scenario", [Scenario(), Scenario(host_count=5, has_sites=True)])
+def test_parts_of_a_campaign_inject_each_fault_once_and_each_has_an_outage(scenario):
+    parts = [dataclasses.replace(scenario, part_index=index, part_count=2).select_faults() for index in range(2)]
+    assert sorted(name for part in parts for name in part) == sorted(scenario.select_faults())
+    assert all(part.keys() & MAJORITY_FAULTS.keys() for part in parts)
