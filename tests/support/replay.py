@@ -6,7 +6,8 @@ from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.opendss.replay import replay_setpoints
 from tdopf.formats.result.decoding import decode_feeder_solution, decode_transmission_solution
-from tdopf.model.forecast import apply_overrides, create_empty_forecast
+from tdopf.model.forecast import create_empty_forecast
+from tdopf.results.feeder_case import prepare_feeder
 
 REPLAY_TOLERANCE_PU = 1e-6
 
@@ -19,9 +20,10 @@ def compute_replay_errors(grid_directory, grid, files, forecast=None):
     draw_mva = transmission.boundary_p_mw + 1j * transmission.boundary_q_mvar
     definitions = read_grid_definition(grid_directory).feeders
     errors = {}
-    for index, feeder in enumerate(grid.feeders):
+    for index, stored in enumerate(grid.feeders):
+        case = prepare_feeder(stored, forecast.feeders[index], grid.header.settings)
+        feeder, conditions = case.feeder, case.conditions
         solution = decode_feeder_solution(feeder, files)
-        conditions = apply_overrides(feeder, forecast.feeders[index], grid.header.settings)
         script = format_setpoint_script(feeder, conditions, solution, bus_voltage_pu[feeder.bus_number])
         replay = replay_setpoints(definitions[index].model_path, script)
         errors[feeder.name] = (

@@ -50,7 +50,7 @@ def _create_finding(feeder: Feeder, reason: str, overrides: FeederOverrides) -> 
 def _widen_limits(overrides: FeederOverrides, limits: Sequence[float]) -> FeederOverrides:
     """New voltage limits apply to every node, so they replace a forecast's rows for single buses."""
     changes = {name: np.array([value]) for name, value in zip(_LIMIT_NAMES, limits, strict=True) if not np.isnan(value)}
-    rows = [row for row in overrides.limit_rows if "ampacity_scale" in changes or not np.isnan(row.rating_scale)]
+    rows = [row for row in overrides.limit_rows if "ampacity_scale" in changes or not row.element.startswith("bus.")]
     return FeederOverrides(overrides.columns | changes, tuple(rows))
 
 

@@ -24,10 +24,11 @@ from tdopf.formats.result.files import INITIAL_STATE_FILE, VIOLATIONS_FILE, read
 from tdopf.local.forked_map import map_in_forks
 from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import index_grid
-from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
+from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
+from tdopf.results.feeder_case import prepare_feeder
 from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
@@ -73,10 +74,10 @@ def verify_result(
     stated_excesses, emergency_limits = decode_excesses(files), header.settings.emergency_limits
 
     def verify_feeder_tables(index: int) -> _FeederOutcome:
-        feeder, overrides = grid.feeders[index], forecast.feeders[index]
+        case = prepare_feeder(grid.feeders[index], forecast.feeders[index], header.settings)
+        feeder, conditions = case.feeder, case.conditions
         tables = tables_by_feeder[feeder.name]
         stated_kwh = tables[DERS.name].pop("stored_kwh", None)  # Earlier results lack it.
-        conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
         recorder = ExcessRecorder(emergency_limits) if emergency_limits else None
         shed_fraction = shed_fractions.get(feeder.name, 0.0)

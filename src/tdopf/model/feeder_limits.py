@@ -1,5 +1,6 @@
 """A feeder's limits where they differ between its elements: by voltage level, and by a forecast's rows."""
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -31,6 +32,11 @@ class LimitRow(NamedTuple):
     rating_scale: float
     voltage_min_pu: float
     voltage_max_pu: float
+    in_service: float = np.nan  # Of a line or a capacitor; see switching.py.
+
+    @property
+    def has_limit(self) -> bool:
+        return not all(map(math.isnan, (self.rating_scale, self.voltage_min_pu, self.voltage_max_pu)))
 
     @property
     def is_class(self) -> bool:
@@ -110,6 +116,8 @@ class _RowTargets:
 
 def apply_limit_rows(circuit: Circuit, conditions: FeederConditions, rows: Sequence[LimitRow]) -> FeederConditions:
     """Apply ``rows`` in order, so that a later one takes precedence."""
+    if not (rows := [row for row in rows if row.has_limit]):
+        return conditions
     targets = _RowTargets(circuit)
     rating_scale = np.ones(len(targets.rating_names))
     for row in rows:
@@ -127,7 +135,7 @@ def find_row_problems(
 ) -> Iterator[tuple[LimitRow, str]]:
     """Yield each named row that has no effect on ``circuit`` or leaves no voltage. ``conditions`` includes ``rows``."""
     targets, bounds = _RowTargets(circuit), compute_voltage_bounds(conditions)
-    for row in (row for row in rows if not row.is_class):
+    for row in (row for row in rows if row.has_limit and not row.is_class):
         if np.isnan(row.rating_scale):
             if not (is_selected := targets.select_ports(row)).any():
                 yield row, "unknown element; the feeder has no such bus with an energised phase"

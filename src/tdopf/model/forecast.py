@@ -10,13 +10,14 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.branch_ratings import override_ratings
 from tdopf.model.capability import extend_reactive_ranges
+from tdopf.model.capacitor_states import hold_stated_capacitors
 from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.converter_limits import check_converter_schedules
 from tdopf.model.der_bounds import advance_stored_energy, compute_der_bounds
 from tdopf.model.element_index import ElementClass, select_class_columns
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
-from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
+from tdopf.model.grid import DER_BOUND_FIELDS, Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.reserves import record_reserve_capacity
@@ -27,7 +28,6 @@ from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
 # Per DER: its kWh at the start of the last result, its setpoint in that result, and the hours since.
 ENERGY_ORIGIN_COLUMNS = ("previous_kwh", "previous_kw", "elapsed_hours")
-_DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,8 +35,8 @@ class FeederOverrides:
     """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
 
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
-    DERs; ``setting`` and ``hold`` the devices. ``in_service`` lists the DERs and devices, and last
-    the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
+    DERs; ``setting`` and ``hold`` the devices. ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
+    last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
     ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
     """
 
@@ -177,7 +177,7 @@ def _override_power(own: FloatArray, columns: dict[str, FloatArray], name: str, 
 
 
 def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> FeederConditions:
-    """Return the feeder's conditions under a forecast."""
+    """Return the conditions of ``feeder``, which must have the forecast's switch states; see ``prepare_feeder``."""
     columns = overrides.columns.copy()
     previous_mva = columns.pop("previous_mva", None)
     if ENERGY_ORIGIN_COLUMNS[0] in columns:
@@ -187,11 +187,14 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     conditions = _hold_slow_capacitors(feeder, conditions, overrides.interval_hours)
     if overrides.limit_rows:
         conditions = apply_limit_rows(feeder.circuit, conditions, overrides.limit_rows)
+        conditions = hold_stated_capacitors(feeder.circuit, conditions, overrides.limit_rows)
     if not overrides.in_service:
         return replace(conditions, in_service=False, is_islanded="is_islanded" in columns)
-    if "in_service" in columns:
-        is_out = columns["in_service"][: len(feeder.circuit.ders.name)] == 0
-        bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in _DER_BOUND_FIELDS}
+    if "in_service" in columns or feeder.topology:
+        is_out = np.asarray(feeder.topology.is_parked_der if feeder.topology else False)
+        if "in_service" in columns:
+            is_out = is_out | (columns["in_service"][: len(feeder.circuit.ders.name)] == 0)
+        bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in DER_BOUND_FIELDS}
         conditions = replace(conditions, **bounds)
     return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
 

@@ -2,13 +2,15 @@
 
 from dataclasses import dataclass, replace
 
-from tdopf.model.arrays import FloatArray
-from tdopf.model.circuit import Circuit
+from tdopf.model.arrays import BoolArray, FloatArray, NameArray
+from tdopf.model.circuit import AdmittanceElements, Circuit, Lines, Nodes, VoltageLimits
 from tdopf.model.control_costs import ControlCosts
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.security import SecurityPolicy
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
+
+DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,12 +53,45 @@ class FeederConditions:
 
 
 @dataclass(frozen=True, slots=True)
+class DormantPart:
+    """What closing all open lines and capacitors adds to a circuit, whose numbering it continues. See switching.py."""
+
+    nodes: Nodes
+    lines: Lines
+    elements: AdmittanceElements
+    voltage_limits: VoltageLimits
+    first_element: int  # The circuit's elements from this index on stand for parked devices.
+    conditions: FeederConditions  # Of the whole feeder.
+    unparked_circuit: Circuit | None  # The whole feeder's loads, DERs and devices, if the circuit has parked ones.
+
+
+@dataclass(frozen=True, slots=True)
+class Switching:
+    closing_commands: dict[str, tuple[str, ...]]  # For each line and uncontrolled capacitor that is open in the model.
+    closing_problems: dict[str, str]  # For each that a forecast cannot close.
+    dormant: DormantPart | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Topology:
+    """How a feeder's circuit differs from the whole one."""
+
+    identifier: int  # A checksum of the switch states; 0 for the model's own.
+    is_parked_load: BoolArray
+    is_parked_der: BoolArray
+    closed_names: tuple[str, ...]  # Those that are open in the model.
+    absent_names: NameArray  # The branches that are open or de-energised.
+
+
+@dataclass(frozen=True, slots=True)
 class Feeder:
     name: str  # Lower case.
     bus_number: int
     source_ratio: float
     circuit: Circuit
     conditions: FeederConditions  # The grid's own values, which apply without a forecast.
+    switching: Switching | None = None  # None in a model before version 5.
+    topology: Topology | None = None  # Set if the circuit is switched, or has parked elements.
 
 
 @dataclass(frozen=True, slots=True)

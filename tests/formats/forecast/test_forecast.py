@@ -113,7 +113,8 @@ def test_every_load_in_random_order(encode_frame, batch_row_count, monkeypatch):
     for feeder in grid.feeders:
         conditions, rows = get_conditions(forecast, feeder.name), frame[frame.feeder == feeder.name]
         expected_kvar = np.where(rows.q_mvar.isna(), feeder.conditions.load_kvar, 1e3 * rows.q_mvar)
-        assert np.array_equal([conditions.load_kw, conditions.load_kvar], [1e3 * rows.p_mw, expected_kvar])
+        expected = np.where(feeder.circuit.loads.is_open, 0, [1e3 * rows.p_mw, expected_kvar])  # One is de-energised.
+        assert np.array_equal([conditions.load_kw, conditions.load_kvar], expected)
 
 
 def test_names_ignore_case_in_any_alphabet():

@@ -14,7 +14,12 @@ from tdopf.cluster.protocol.replication import format_feeder_key
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast.limit_rows import check_limit_rows, list_unchecked_overrides, raise_row_problems
+from tdopf.formats.forecast.limit_rows import (
+    check_limit_rows,
+    compute_switching_key,
+    list_unchecked_overrides,
+    raise_row_problems,
+)
 from tdopf.formats.forecast.reader import compute_forecast_digest
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.formats.grid.misread_models import describe_misreading, list_offset_tap_feeders, moves_tap_between_positions
@@ -56,6 +61,8 @@ class InputLoader:
         self.load_forecast = alru_cache(maxsize=2)(self._read_forecast)
         self.find_misreading = alru_cache(maxsize=2)(self._find_misreading)
         self._submissions: dict[tuple[ModelVersion, BlobRef, int], asyncio.Future[LoadedForecast]] = {}
+        # Consecutive forecasts repeat most switch states, so the last valid ones of each feeder need no circuit.
+        self._valid_switching: set[tuple[BlobRef, object]] = set()
 
     async def validate_table(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
         """Return the warnings about ``table``, or raise ``InputError`` if it is no valid forecast for ``version``."""
@@ -89,7 +96,11 @@ class InputLoader:
         await self._check_limit_rows(await self.load_model(version), list_unchecked_overrides(forecast), _STORED_SOURCE)
 
     async def _check_limit_rows(self, model: LoadedModel, unchecked: dict[int, FeederOverrides], source: str) -> None:
-        refs, indices, problems = list(model.blobs.values()), list(unchecked), []
+        refs, problems = list(model.blobs.values()), []
+        keys = await asyncio.to_thread(
+            lambda: {(refs[k], compute_switching_key(each)): k for k, each in unchecked.items()}
+        )
+        indices = [index for key, index in keys.items() if key not in self._valid_switching]
 
         def check_feeder(data: bytes, overrides: FeederOverrides) -> list[str]:
             return check_limit_rows(decode_feeder(data), overrides, model.header.settings)
@@ -99,6 +110,8 @@ class InputLoader:
             for data, index in zip(await self._blobs.get_many([refs[index] for index in batch]), batch, strict=True):
                 problems += await asyncio.to_thread(check_feeder, data, unchecked[index])
         raise_row_problems(source, problems)
+        if keys:
+            self._valid_switching = {key for key in keys if key[1] is not None}
 
     async def _iterate_feeders(self, refs: Sequence[BlobRef]) -> AsyncIterator[Feeder]:
         for start in range(0, len(refs), _FEEDERS_PER_FETCH):

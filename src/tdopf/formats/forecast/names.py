@@ -150,7 +150,8 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
         feeder_count + 1: f"unknown element; no feeder has such a {feeder_elements}",
     }
     default = f"unknown element; the feeder has no such {feeder_elements}; "
-    default += "its other branches take only rating_scale, and its buses only voltage limits"
+    default += "its other branches take only rating_scale, and its buses only voltage limits; "
+    default += "a line or capacitor also takes in_service"
     is_unknown = rows.target == NOT_FOUND
     is_unknown[rows.extracted_rows] = False
 

@@ -130,7 +130,7 @@ _FEEDER_SECTIONS = {
     **dict.fromkeys(
         ("voltage_min_pu", "voltage_max_pu", "voltage_margin_pu", "ampacity_scale"), (LIMITS_SECTION, LIMITS_SECTION)
     ),
-    "in_service": (DER_SECTION, LIMITS_SECTION),
+    **dict.fromkeys(("in_service", "measured_p_mw"), (DER_SECTION, LIMITS_SECTION)),
 }
 
 
@@ -227,7 +227,7 @@ def _resolve_interval(
     header = index.header
     values, feeders = _resolve_values(table, index, source, warnings, is_lenient)
     if stored_version <= SYNONYM_TABLE_VERSION:
-        _refuse_version_4_values(header.transmission, values, source)
+        _refuse_version_4_values(header.transmission, values, feeders, source)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
     network = _override_network(header, own, values, source, warnings)
     feeder_buses = list_connected_buses(header, feeders)
@@ -259,16 +259,24 @@ def _resolve_interval(
     if "measured_p_mw" not in values:
         return forecast
     measured_mw = values["measured_p_mw"][index.list_generator_targets() - index.transmission_start]
+    if np.isnan(measured_mw).all():
+        return forecast
     return apply_ramp_limits(replace(forecast, measured_mw=measured_mw), header, measured_mw)
 
 
-def _refuse_version_4_values(network: TransmissionNetwork, values: dict[str, FloatArray], source: str) -> None:
+def _refuse_version_4_values(
+    network: TransmissionNetwork, values: dict[str, FloatArray], feeders: OverrideTable, source: str
+) -> None:
     new_columns = dict.fromkeys((ElementClass.GEN, ElementClass.BRANCH), (*VERSION_4_VALUE_COLUMNS, "setting"))
     problems = ProblemList(source)
     for kind in (*new_columns, ElementClass.DCLINE, ElementClass.SHUNT):
         for name, own_values in select_class_columns(network, values, kind).items():
             if name in new_columns.get(kind, values) and not np.isnan(own_values).all():
                 problems.add(f"a {kind.name.lower()} row can have {name} only once every host is upgraded")
+    if "measured_p_mw" in feeders.columns:
+        problems.add("a feeder's row can have measured_p_mw only once every host is upgraded")
+    if any(not np.isnan(row.in_service) for rows in feeders.limit_rows.values() for row in rows):
+        problems.add("a line or capacitor row can have in_service only once every host is upgraded")
     problems.raise_if_any()
 
 

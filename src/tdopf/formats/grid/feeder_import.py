@@ -71,14 +71,14 @@ def _compile_feeder(blob: FeederBlob, definition: FeederDefinition, script: Scri
     from tdopf.formats.opendss.conversion import convert_script  # Loads Numba and SciPy.
 
     imported = convert_script(script, definition.model_path)
-    data = encode_feeder(_build_feeder(definition, imported, script))
+    data = encode_feeder(feeder := _build_feeder(definition, imported, script))
     return replace(
         blob,
         data=data,
         digest=hashlib.sha256(data).hexdigest(),
-        circuit_digest=hashlib.sha256(encode_value(imported.circuit)).hexdigest(),
+        circuit_digest=hashlib.sha256(encode_value(feeder.circuit)).hexdigest(),
         node_count=len(imported.circuit.nodes.name),
-        der_count=len(imported.circuit.ders.name),
+        der_count=len(feeder.circuit.ders.name),
         warnings=imported.warnings,
     )
 
@@ -112,7 +112,10 @@ def _match_named_rows(definition: FeederDefinition, script: Script) -> tuple[str
 
 
 def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit", script: Script) -> Feeder:
-    parameters, circuit = definition.parameters, imported.circuit
+    from tdopf.model.switching import store_dormant_part  # Loads SciPy.
+
+    parameters = definition.parameters
+    circuit, conditions = imported.whole or (imported.circuit, imported.conditions)
     table_names = {
         fold_engine_case(name): name.lower() for name in script.list_defined_spellings() if not name.isascii()
     }
@@ -123,10 +126,10 @@ def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit", scr
     costs = [definition.der_costs.find_value(name, DerCost()) for name in list_table_names(circuit.ders.name)]
     is_held = [definition.held_devices.find_value(name, False) for name in list_table_names(get_device_names(circuit))]
     setting_min, setting_max = compute_device_bounds(
-        circuit, imported.conditions.device_setting, ~np.array(is_held, np.bool_), definition.settings
+        circuit, conditions.device_setting, ~np.array(is_held, np.bool_), definition.settings
     )
     conditions = replace(
-        imported.conditions,
+        conditions,
         der_cost_per_mwh=np.array([cost.per_mwh for cost in costs], np.float64),
         der_cost_per_mw2h=np.array([cost.per_mw2h for cost in costs], np.float64),
         voltage_min_pu=parameters.voltage_min_pu,
@@ -146,4 +149,7 @@ def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit", scr
             )
     if problems := [f"voltage_levels: {problem}" for problem in find_empty_bands(circuit, conditions)]:
         raise InputError(*problems)
-    return Feeder(parameters.name, parameters.bus_number, parameters.source_ratio, circuit, conditions)
+    feeder = Feeder(
+        parameters.name, parameters.bus_number, parameters.source_ratio, circuit, conditions, imported.switching
+    )
+    return store_dormant_part(feeder, imported.circuit, imported.switching) if imported.whole else feeder

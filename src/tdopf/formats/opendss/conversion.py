@@ -1,7 +1,7 @@
 """Conversion of a compiled model to a ``Circuit``, checked against the engine's own solution."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -14,28 +14,40 @@ from tdopf.formats.opendss.devices import (
     read_held_capacitor_states,
     select_controlled,
 )
-from tdopf.formats.opendss.engine import Batch, Engine
+from tdopf.formats.opendss.dormant_part import merge_closed_circuit
+from tdopf.formats.opendss.engine import Batch, Engine, EngineError
 from tdopf.formats.opendss.floating_neutrals import check_ports, label_floating_neutrals, solve_with_wide_bands
 from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
-from tdopf.formats.opendss.injections import LoadData, list_grounding_ports, read_loads, split_energised
+from tdopf.formats.opendss.injections import list_grounding_ports, read_loads, split_energised
 from tdopf.formats.opendss.no_load import compute_no_load_volts
+from tdopf.formats.opendss.open_elements import close_open_elements, find_open_elements
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
 from tdopf.formats.opendss.protection import has_protection
-from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_problem, solve_reference
+from tdopf.formats.opendss.reference import (
+    DIVERGENCE_PROBLEM,
+    ReferenceStatus,
+    find_power_flow_problem,
+    solve_reference,
+)
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.star_points import eliminate_star_points, find_star_points
 from tdopf.formats.opendss.switches import list_open_load_states, read_switch_states
 from tdopf.formats.opendss.validation import find_model_problems
-from tdopf.formats.opendss.voltage_bases import find_default_bases, find_nodes_without_base, infer_voltage_bases
+from tdopf.formats.opendss.voltage_bases import (
+    adopt_voltage_bases,
+    find_default_bases,
+    find_nodes_without_base,
+    infer_voltage_bases,
+)
 from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU, PhaseGeometry
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU, get_device_settings
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.errors import InputError
-from tdopf.model.grid import FeederConditions
+from tdopf.model.grid import FeederConditions, Switching
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.ders import compute_followed_voltages
 from tdopf.verification.loads import compute_port_voltages
@@ -56,6 +68,18 @@ class ImportedCircuit:
     voltage_pu: ComplexArray
     der_kva: ComplexArray  # Delivered power.
     warnings: tuple[str, ...]
+    switching: Switching  # Without its dormant part.
+    whole: tuple[Circuit, FeederConditions] | None = None  # With every open line and capacitor closed, if it has any.
+
+
+@dataclass(frozen=True, slots=True)
+class _Reading:
+    circuit: Circuit
+    load_kva: FloatArray  # [(kW, kvar), load]
+    voltage_pu: ComplexArray
+    warnings: tuple[str, ...]
+    unconnected_nodes: list[int]  # Rounding error can move their voltage.
+    free_mode_kv: FloatArray  # See find_power_flow_problem.
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,23 +109,79 @@ def convert_script(script: Script, path: str) -> ImportedCircuit:
 
 def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> ImportedCircuit:
     status = solve_reference(engine, script, source_scale)
-    source = engine.get_batch("vsource")
-    injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
-    volts = engine.get_node_voltages()
-    der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
+    source, volts = engine.get_batch("vsource"), engine.get_node_voltages()
+    der_kva = {
+        name: kva
+        for batch in map(engine.get_batch, DER_KINDS)
+        for name, kva in _read_delivered_kva(batch, volts).items()
+    }
     autotrans_taps, held_capacitor_states = read_autotrans_taps(engine), read_held_capacitor_states(engine)
     capacitor_names = engine.singular_capacitor_names | {name for name, _ in held_capacitor_states}
-    open_load_states = list_open_load_states(injections[0], status.open_names)
+    open_load_states = list_open_load_states(engine.get_batch("load"), status.open_names)
     has_open_loads = open_load_states or engine.open_load_names
     disables_protection = has_protection(engine)
     needs_switch_states = has_open_loads or capacitor_names or disables_protection or not script.ends_in_snapshot_mode
     switch_states = read_switch_states(engine, capacitor_names) + open_load_states if needs_switch_states else ()
+    switching = find_open_elements(engine)
+    reading = _read_circuit(engine, script, status, volts)
+    circuit = replace(
+        reading.circuit,
+        ends_in_snapshot_mode=script.ends_in_snapshot_mode,
+        autotrans_taps=autotrans_taps,
+        switch_states=switch_states,
+        spellings=script.spellings,
+        singular_capacitor_names=tuple(sorted(engine.singular_capacitor_names)),
+        held_capacitor_states=held_capacitor_states,
+        disables_protection=disables_protection,
+    )
+    conditions, voltage_pu = _create_conditions(circuit, reading.load_kva), reading.voltage_pu
+
+    power = np.array([der_kva[name.decode()] for name in circuit.ders.name], np.complex128)
+    source_pu = float(source.get_floats("pu")[0])
+    solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
+    if problem := find_power_flow_problem(
+        circuit, conditions, solution, source_pu, status.has_converged, reading.unconnected_nodes, reading.free_mode_kv
+    ):
+        raise InputError(problem, *reading.warnings)
+    imported = ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, reading.warnings, switching)
+    return _add_dormant_part(engine, script, status, imported) if switching.closing_commands else imported
+
+
+def _add_dormant_part(
+    engine: Engine, script: Script, status: ReferenceStatus, imported: ImportedCircuit
+) -> ImportedCircuit:
+    """Close every open line and capacitor. The model stays valid if that circuit is not, but none can then close."""
+    circuit, switching = imported.circuit, imported.switching
+    own_kva, open_names = (
+        np.array([imported.conditions.load_kw, imported.conditions.load_kvar]),
+        [*switching.closing_commands],
+    )
+    try:
+        close_open_elements(engine, switching)
+        closed = _read_circuit(engine, script, status, None, circuit.nodes)
+        whole, load_kva = merge_closed_circuit(circuit, own_kva, closed.circuit, closed.load_kva, open_names)
+    except (InputError, EngineError, np.linalg.LinAlgError) as error:
+        problem = f"the model is invalid with its open lines and capacitors closed ({str(error).splitlines()[0]})"
+        problems_by_name = switching.closing_problems | dict.fromkeys(open_names, problem)
+        return replace(imported, switching=replace(switching, closing_problems=problems_by_name))
+    return replace(imported, whole=(whole, _create_conditions(whole, load_kva)))
+
+
+def _read_circuit(
+    engine: Engine, script: Script, status: ReferenceStatus, volts: ComplexArray | None, known: Nodes | None = None
+) -> _Reading:
+    """Read the engine's present circuit. Without its solution ``volts``, the no-load voltages stand in for that.
+
+    The buses of ``known`` keep their voltage bases. This changes the engine's bases and capacitor steps.
+    """
+    source = engine.get_batch("vsource")
+    injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives(
         engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names
     )
 
-    node_data = _read_nodes(engine, script, primitives, source, injections)
+    node_data = _read_nodes(engine, script, primitives, source, injections, known)
     node_map = node_data.node_map
     energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
     warnings = tuple(list_warnings(engine, status, energised, dropped))
@@ -114,7 +194,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     def convert_to_pu(node_volts: ComplexArray) -> ComplexArray:
         return node_volts[..., node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
 
-    voltage_pu = convert_to_pu(volts)
+    voltage_pu = node_data.no_load_pu if volts is None else convert_to_pu(volts)
     problems = _find_open_ports(load_data.loads, voltage_pu, _MIN_LOAD_VOLTAGE_PU)
     problems += _find_open_ports(ders, node_data.no_load_pu, _MIN_DER_VOLTAGE_PU)
     if problems := problems + _find_reversed_ders(ders, node_data.no_load_pu):
@@ -143,32 +223,15 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     elements = build_elements(primitives, node_map, ~is_line)
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
     devices = read_devices(engine, node_map, elements, status.isolated_capacitor_names)
-    circuit = Circuit(
-        *parts,
-        limits,
-        *devices,
-        script.ends_in_snapshot_mode,
-        label_floating_neutrals(load_data.loads, ders, node_data.floating_mode_kv),
-        autotrans_taps,
-        switch_states,
-        script.spellings,
-        source_angle_deg,
-        tuple(sorted(engine.singular_capacitor_names)),
-        held_capacitor_states,
-        disables_protection,
+    neutral_index = label_floating_neutrals(load_data.loads, ders, node_data.floating_mode_kv)
+    return _Reading(
+        Circuit(*parts, limits, *devices, floating_neutral_index=neutral_index, source_angle_deg=source_angle_deg),
+        np.array([load_data.load_kw, load_data.load_kvar]),
+        voltage_pu,
+        warnings,
+        np.flatnonzero(is_floating & is_unused).tolist(),
+        (node_data.compute_mode(used_ports) if is_floating.any() else node_data.floating_mode_kv)[:-1],
     )
-    conditions = _create_conditions(circuit, load_data)
-
-    power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
-    source_pu = float(source.get_floats("pu")[0])
-    solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
-    unconnected = np.flatnonzero(is_floating & is_unused).tolist()  # Rounding error can move their voltage.
-    free_mode_kv = (node_data.compute_mode(used_ports) if is_floating.any() else node_data.floating_mode_kv)[:-1]
-    if problem := find_power_flow_problem(
-        circuit, conditions, solution, source_pu, status.has_converged, unconnected, free_mode_kv
-    ):
-        raise InputError(problem, *warnings)
-    return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, warnings)
 
 
 def _read_delivered_kva(batch: Batch, volts: ComplexArray) -> dict[str, complex]:
@@ -185,7 +248,7 @@ def _get_source_kv(source: Batch) -> float:
 
 
 def _read_nodes(
-    engine: Engine, script: Script, primitives: Primitives, source: Batch, injections: list[Batch]
+    engine: Engine, script: Script, primitives: Primitives, source: Batch, injections: list[Batch], known: Nodes | None
 ) -> _NodeData:
     names = engine.get_node_names()
     bus_bases = engine.get_bus_bases()
@@ -204,6 +267,8 @@ def _read_nodes(
         inferred_kv = infer_voltage_bases(engine, section, no_load_kv, source_node, _get_source_kv(source))
         needs_base |= is_default & (inferred_kv > 0) & ~np.isclose(base_kv, inferred_kv, _DEFAULT_BASE_TOLERANCE)
         base_kv = np.where(needs_base & ~np.isclose(base_kv, inferred_kv), inferred_kv, base_kv)
+    if known is not None:
+        base_kv = adopt_voltage_bases(known, encode_names(list(bus_bases))[bus_index], section, base_kv)
 
     _, energised_bus_index = np.unique(bus_index[is_energised], return_inverse=True)
     nodes = Nodes(encode_names(names)[is_energised], energised_bus_index.astype(np.int32), base_kv[is_energised])
@@ -253,11 +318,11 @@ def _read_source(source: Batch, node_map: NodeMap) -> Source:
     return Source(node, phasor * (_get_source_kv(source) / base_kv), np.linalg.inv(siemens * base_kv**2))
 
 
-def _create_conditions(circuit: Circuit, load_data: LoadData) -> FeederConditions:
+def _create_conditions(circuit: Circuit, load_kva: FloatArray) -> FeederConditions:
     ders, setting = circuit.ders, get_device_settings(circuit)
     return FeederConditions(
-        load_kw=load_data.load_kw,
-        load_kvar=load_data.load_kvar,
+        load_kw=load_kva[0].copy(),
+        load_kvar=load_kva[1].copy(),
         **compute_der_bounds(ders, ders.nominal_kw, ders.stored_kwh),
         der_cost_per_mwh=np.zeros(len(ders.name)),
         der_cost_per_mw2h=np.zeros(len(ders.name)),

@@ -78,8 +78,9 @@ def _format_script(
         f"batchedit vsource..* pu={source_voltage_pu!r}",
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution.device_setting),
+        *_format_topology(feeder),
         # A capacitor without a closed step can leave the matrix singular, and the voltages NaN.
-        *(["init"] if circuit.capacitors or circuit.singular_capacitor_names else []),
+        *(["init"] if circuit.capacitors or circuit.singular_capacitor_names or feeder.topology else []),
         "! Forecast loads.",
         *load_commands,
         *_format_cvr_factors(circuit.loads),
@@ -131,6 +132,17 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
         yield from (f"open {terminal} {phase}" for phase in switch.open_phases)
     if load_switches:  # A load may have been open until a control closed it in one of these solutions.
         yield "init"
+
+
+def _format_topology(feeder: Feeder) -> Iterator[str]:
+    """A de-energised section is disabled, because it can make the engine's matrix singular."""
+    if (topology := feeder.topology) is None:
+        return
+    yield "! Switched lines and capacitors, and what is de-energised."
+    for name in topology.closed_names:
+        yield from feeder.switching.closing_commands[name] if feeder.switching else ()
+    names = np.append(topology.absent_names, feeder.circuit.ders.name[topology.is_parked_der])
+    yield from (f"disable {quote_text(name.decode())}" for name in names.tolist())
 
 
 def _format_cvr_factors(loads: Loads) -> Iterator[str]:

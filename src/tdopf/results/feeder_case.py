@@ -1,0 +1,111 @@
+"""A feeder in one case: its circuit with the forecast's switch states, and its conditions."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, NameArray
+from tdopf.model.forecast import FeederOverrides, apply_overrides
+from tdopf.model.grid import Feeder, FeederConditions, GridSettings
+from tdopf.model.switching import SwitchStates, list_switch_states, switch_feeder
+from tdopf.results.head_measurement import compute_load_scale, estimate_der_outputs, scale_consuming_loads
+from tdopf.verification.power_flow import analyze_jacobian
+from tdopf.verification.sparse import SparsePattern
+
+_LISTED_NAME_COUNT, _LISTED_FEEDER_COUNT = 3, 8
+
+
+@dataclass(frozen=True, slots=True)
+class LiveState:
+    """What a feeder's switch states and head measurement have changed."""
+
+    disconnected_mw: float = 0.0  # The forecast's power of the loads that the model supplies and the case does not.
+    disconnected_elements: str = ""  # The largest of those loads, and such DERs.
+    load_scale: float | None = None
+    measurement_warning: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class FeederCase:
+    feeder: Feeder
+    conditions: FeederConditions
+    live_state: LiveState | None = None
+
+
+def list_case_states(feeder: Feeder, overrides: FeederOverrides) -> SwitchStates:
+    """A feeder that is out of service keeps the model's switch states."""
+    return list_switch_states(feeder, overrides.limit_rows) if overrides.in_service else ()
+
+
+def prepare_feeder(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> FeederCase:
+    """Apply ``overrides`` to a stored ``feeder``."""
+    switched = switch_feeder(feeder, list_case_states(feeder, overrides))
+    return prepare_switched_feeder(feeder, switched, overrides, settings, lambda: analyze_jacobian(switched.circuit))
+
+
+def prepare_switched_feeder(
+    stored: Feeder,
+    switched: Feeder,
+    overrides: FeederOverrides,
+    settings: GridSettings,
+    get_pattern: Callable[[], SparsePattern],
+) -> FeederCase:
+    """Like ``prepare_feeder``, for a caller that keeps the ``switched`` feeder and the pattern of its Jacobian."""
+    case = FeederCase(switched, apply_overrides(switched, overrides, settings))
+    if switched is not stored:
+        case = replace(case, live_state=_find_disconnections(stored, switched, overrides, settings))
+    measured_mw = overrides.columns["measured_p_mw"][-1] if "measured_p_mw" in overrides.columns else np.nan
+    if np.isnan(measured_mw) or not overrides.in_service:
+        return case
+    der_kva, is_unknown = estimate_der_outputs(switched, case.conditions, overrides.columns)
+    (bus_voltage_pu,) = np.nan_to_num(overrides.columns.get("bus_voltage_pu", np.ones(1)), nan=1.0)
+    scale = compute_load_scale(switched, case.conditions, der_kva, measured_mw, bus_voltage_pu, get_pattern())
+    warning = ""
+    if scale is None:
+        warning = (
+            f"measured_p_mw is ignored, because no load draws {measured_mw:g} MW while the DERs deliver "
+            f"{der_kva.real.sum() / 1e3:.4g} MW"
+        )
+    elif is_unknown.any():
+        names = _join_names(switched.circuit.ders.name[is_unknown])
+        warning = f"measured_p_mw takes {names} as idle, for lack of a last setpoint or their own measured_p_mw"
+    state = replace(case.live_state or LiveState(), load_scale=scale, measurement_warning=warning)
+    return FeederCase(switched, scale_consuming_loads(case.conditions, scale or 1.0), state)
+
+
+def _find_disconnections(
+    stored: Feeder, switched: Feeder, overrides: FeederOverrides, settings: GridSettings
+) -> LiveState:
+    def find_newly_parked(name: str) -> BoolArray:
+        is_parked = getattr(switched.topology, name)
+        return is_parked & ~getattr(stored.topology, name) if stored.topology else is_parked
+
+    is_load, is_der = map(find_newly_parked, ("is_parked_load", "is_parked_der"))
+    load_kw = apply_overrides(stored, replace(overrides, limit_rows=()), settings).load_kw[is_load]
+    load_names = stored.circuit.loads.name[is_load][np.argsort(-load_kw, kind="stable")]
+    names = [_join_names(each) for each in (load_names, stored.circuit.ders.name[is_der]) if len(each)]
+    return LiveState(float(load_kw.sum()) / 1e3, "; ".join(names))
+
+
+def _join_names(names: NameArray) -> str:
+    remainder = f" and {len(names) - _LISTED_NAME_COUNT} more" if len(names) > _LISTED_NAME_COUNT else ""
+    return ", ".join(name.decode() for name in names[:_LISTED_NAME_COUNT].tolist()) + remainder
+
+
+def describe_live_states(feeder_names: Sequence[str], states: Sequence[LiveState | None]) -> Iterator[str]:
+    """Yield the warnings of a result's summary."""
+    pairs = [(name, state) for name, state in zip(feeder_names, states, strict=True) if state]
+    disconnected = sorted(
+        (each for each in pairs if each[1].disconnected_elements), key=lambda x: -x[1].disconnected_mw
+    )
+    for name, state in disconnected[:_LISTED_FEEDER_COUNT]:
+        amount = f"{state.disconnected_mw:.6g} MW of load"
+        yield f"feeder {name}: open switches disconnect {amount}, which is not served: {state.disconnected_elements}"
+    if remainder := disconnected[_LISTED_FEEDER_COUNT:]:
+        total_mw = sum(state.disconnected_mw for _, state in remainder)
+        yield f"open switches disconnect {total_mw:.6g} MW of load in {len(remainder)} more feeders"
+    warnings = [f"feeder {name}: {state.measurement_warning}" for name, state in pairs if state.measurement_warning]
+    yield from warnings[:_LISTED_FEEDER_COUNT]
+    if len(warnings) > _LISTED_FEEDER_COUNT:
+        yield f"{len(warnings) - _LISTED_FEEDER_COUNT} more feeders have such a warning about their measured_p_mw"
