@@ -146,8 +146,13 @@ class StudyWorkload(Workload):
 
     def _withdraw_studies(self) -> None:
         recorder, tables = self.recorder, self.audit.tables
-        withdrawn = self._submit_study(f"study-{secrets.token_hex(8)}", tables[0], 600.0)
-        recorder.retry_request(Operation.WITHDRAW, withdrawn.case_id)
+
+        def try_withdrawal() -> bool:
+            """It gets 409 if the study is published first."""
+            study = self._submit_study(f"study-{secrets.token_hex(8)}", tables[0], 600.0)
+            return recorder.retry_request(Operation.WITHDRAW, study.case_id).is_success
+
+        wait_until(try_withdrawal, PROGRESS_TIMEOUT_SECONDS)
         cancelled_id = self._submit_batch(tables)
         recorder.retry_request(Operation.CANCEL_BATCH, batch_id=cancelled_id)
         self._submit_study(f"study-{cancelled_id}.{len(tables):04}", tables[0])
