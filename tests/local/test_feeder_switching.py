@@ -29,6 +29,7 @@ New Load.a bus1=a.1 phases=1 kv=7.2 kw=300 kvar=100
 New Load.c bus1=c kv=12.47 kw=2000 kvar=500 model=4
 New Transformer.reg buses=[c d] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.1
 New RegControl.reg transformer=reg winding=2 vreg=120 band=20 ptratio=60
+New Monitor.reg element=transformer.reg terminal=2
 New Storage.d bus1=d kv=12.47 kwrated=100 kwhrated=400 kwhstored=200
 New Capacitor.steps bus1=d kv=12.47 kvar=600 numsteps=2 states=[1 0]
 New CapControl.steps capacitor=steps element=transformer.reg type=voltage ptratio=60 on=90 off=150

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tdopf.formats.opendss.allow_list import PROTECTION_CLASSES
+from tdopf.formats.opendss.allow_list import PROTECTION_CLASSES, SWITCH_CLASSES
 from tdopf.formats.opendss.neutral_export import format_neutral_commands
 from tdopf.formats.opendss.script import locate_model, read_script
 from tdopf.formats.opendss.setpoints import (
@@ -33,6 +33,8 @@ from tdopf.verification.loads import compute_port_powers, compute_port_voltages
 from tdopf.verification.power_flow import solve_power_flow
 
 _REPLACED_CONTROLS = ("regcontrol", *list_names(CLASSES, Treatment.REPLACED))
+# Each keeps the bus of its element in the engine's matrix, even if nothing else connects to it.
+_OBSERVER_CLASSES = ("monitor", "energymeter", "sensor", *sorted(SWITCH_CLASSES))
 _DISCONTINUOUS_MODELS = (3, 4, 6)
 _NEAR_EDGE_PU = 0.02
 _MAX_CLIPPED_FRACTION = 1e-4  # Of a DER's size; ten times the release check's tolerance.
@@ -139,6 +141,7 @@ def _format_topology(feeder: Feeder) -> Iterator[str]:
     if (topology := feeder.topology) is None:
         return
     yield "! Switched lines and capacitors, and what is de-energised."
+    yield from (f"disable {class_name}.*" for class_name in _OBSERVER_CLASSES)
     for name in topology.closed_names:
         yield from feeder.switching.closing_commands[name] if feeder.switching else ()
     names = np.append(topology.absent_names, feeder.circuit.ders.name[topology.is_parked_der])
