@@ -42,6 +42,7 @@ class FeederModel:
             imaginary=state_count,
             p=der_count,
             q=der_count,
+            discharge=0 if conditions.der_discharge_premium_per_mwh is None else der_count,
             excess=excess_count,
             shed=int(bool(shortage)),
         )
@@ -187,6 +188,11 @@ class FeederModel:
         self._limit_magnitudes(power, np.where(corner_kva > ders.rating_kva, ders.rating_kva / 1000, np.inf))
         program.add_cost(conditions.der_cost_per_mwh, power.real)
         program.add_cost(conditions.der_cost_per_mw2h, *program.apply_function(SQUARE, [power.real]))
+
+        if (premium := conditions.der_discharge_premium_per_mwh) is not None:
+            program.bound_variables("discharge", 0, 2)
+            program.add_constraints(program.variables["discharge"] - program.variables["p"], upper=np.inf)
+            program.add_cost(premium * unit_kva / 1000, program.variables["discharge"])
 
         port_counts = np.diff(ders.offset)
         share = scale_rows(1 / port_counts, power)[np.repeat(np.arange(len(port_counts)), port_counts)]

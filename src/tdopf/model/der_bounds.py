@@ -4,6 +4,7 @@ Every point within the bounds and the DER's kVA circle is deliverable. Where the
 bounds are a subset of it.
 """
 
+from dataclasses import replace
 from typing import TypedDict
 
 import numpy as np
@@ -35,9 +36,18 @@ class DerBounds(TypedDict):
 
 
 def compute_der_bounds(
-    ders: Ders, nominal_kw: FloatArray, stored_kwh: FloatArray, interval_hours: float = INTERVAL_HOURS
+    ders: Ders,
+    nominal_kw: FloatArray,
+    stored_kwh: FloatArray,
+    interval_hours: float = INTERVAL_HOURS,
+    min_stored_kwh: FloatArray | None = None,
 ) -> DerBounds:
-    """Return the bounds when ``nominal_kw`` and ``stored_kwh`` replace the fields of ``ders`` with the same names."""
+    """Return the bounds when ``nominal_kw`` and ``stored_kwh`` replace the fields of ``ders`` with the same names.
+
+    ``min_stored_kwh`` replaces ``ders.reserve_kwh``.
+    """
+    if min_stored_kwh is not None:
+        ders = replace(ders, reserve_kwh=min_stored_kwh)
     rules, energy_kwh = ders.rules, np.where(find_energy_limited(ders), stored_kwh, np.inf)
     # A forecast cannot raise a generator above its kW, or above kW x GenMult if that is larger.
     generator_kw = np.where(ders.kind == _GENERATOR, np.maximum(rules.rated_kw, ders.nominal_kw), np.inf)

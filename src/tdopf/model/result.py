@@ -7,6 +7,7 @@ from tdopf.model.circuit import Circuit
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import GridHeader
 from tdopf.model.result_tables import (
+    BATTERIES,
     BOUNDARIES,
     BUSES,
     DC_LINES,
@@ -45,6 +46,8 @@ def list_transmission_keys(header: GridHeader) -> dict[ResultTable, np.ndarray]:
         keys[DC_LINES] = np.arange(1, len(network.dc_lines.from_index) + 1)
     if network.reserves is not None:
         keys |= {RESERVES: keys[GENERATORS], RESERVE_ZONES: encode_names(network.reserves.names)}
+    if network.batteries is not None:
+        keys[BATTERIES] = keys[GENERATORS][network.batteries.generator_index]
     if network.interfaces is not None:
         keys[INTERFACES] = encode_names(network.interfaces.names)
     return keys

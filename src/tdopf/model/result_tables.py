@@ -235,6 +235,20 @@ SECURITY_LIMITS = _declare_security_table(
     is_sparse=True,
 )
 SECURITY_TABLES = (SECURITY_OUTAGES, SECURITY_VIOLATIONS, SECURITY_LIMITS)
+BATTERIES = ResultTable(
+    "batteries",
+    "The energy of each transmission battery.",
+    Origin.SOLUTION,
+    (
+        ResultColumn("gen", int, "", "The generator's row in the case, from 1."),
+        ResultColumn("stored_kwh", float, "kWh", "The energy at the interval's start.", min_change=1.0),
+        ResultColumn("final_kwh", float, "kWh", "The energy at its end.", min_change=1.0),
+    ),
+    key=("gen",),
+    element_kind="gen",
+    condition="The grid has the table `batteries`.",
+    is_in_grid=lambda header: header.transmission.batteries is not None,
+)
 RESERVES = ResultTable(
     "reserves",
     "The spinning reserve that each generator holds.",
@@ -399,6 +413,7 @@ RESULT_TABLES = (
     DC_LINES,
     SHEDDING,
     *SECURITY_TABLES,
+    BATTERIES,
     RESERVES,
     RESERVE_ZONES,
     INTERFACES,

@@ -215,6 +215,25 @@ class Interfaces:
 
 
 @dataclass(frozen=True, slots=True)
+class GeneratorBatteries:
+    """The generators that have stored energy."""
+
+    generator_index: IndexArray  # Ascending.
+    capacity_kwh: FloatArray
+    stored_kwh: FloatArray  # The model's, or in a case that of its initial state. ``stated_kwh`` takes precedence.
+    min_stored_kwh: FloatArray
+    charge_efficiency: FloatArray
+    discharge_efficiency: FloatArray
+    reserve_hours: FloatArray  # For how long it must be able to deliver its reserve award.
+    # A forecast's columns, with NaN for an empty cell. The generators' costs include the offers.
+    stated_kwh: FloatArray
+    charge_cost_per_mwh: FloatArray
+    discharge_cost_per_mwh: FloatArray
+    cost_per_mwh: FloatArray
+    interval_hours: float = 0.0  # Set once the energy limits the generators' ranges.
+
+
+@dataclass(frozen=True, slots=True)
 class TransmissionNetwork:
     base_mva: float
     buses: Buses
@@ -226,6 +245,7 @@ class TransmissionNetwork:
     shared_limits: SharedLimits | None = None
     reserves: Reserves | None = None
     interfaces: Interfaces | None = None
+    batteries: GeneratorBatteries | None = None
 
 
 def get_group_names(network: TransmissionNetwork) -> tuple[tuple[str, ...], tuple[str, ...]]:

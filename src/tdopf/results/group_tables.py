@@ -1,15 +1,24 @@
-"""The result tables of reserves and interfaces, whose limits depend on the forecast."""
+"""The result tables of batteries, reserves and interfaces, whose limits depend on the forecast."""
 
 import numpy as np
 
 from tdopf.model.arrays import encode_names
+from tdopf.model.batteries import advance_battery_energy, get_stored_energy
 from tdopf.model.reserves import compute_shortfalls
 from tdopf.model.result import Tables
-from tdopf.model.result_tables import INTERFACES, RESERVE_ZONES, RESERVES
+from tdopf.model.result_tables import BATTERIES, INTERFACES, RESERVE_ZONES, RESERVES
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.verification.findings import TOLERANCE_PU
 from tdopf.verification.interfaces import compute_interface_flows
+
+
+def build_battery_tables(network: TransmissionNetwork, solution: TransmissionSolution) -> Tables:
+    if (batteries := network.batteries) is None:
+        return {}
+    rows, stored_kwh = batteries.generator_index, get_stored_energy(batteries)
+    final_kwh = advance_battery_energy(batteries, stored_kwh, solution.generator_p_mw[rows], batteries.interval_hours)
+    return {BATTERIES.name: {"gen": rows.astype(int) + 1, "stored_kwh": stored_kwh, "final_kwh": final_kwh}}
 
 
 def build_reserve_tables(network: TransmissionNetwork, solution: TransmissionSolution) -> Tables:

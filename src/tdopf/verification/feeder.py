@@ -100,11 +100,14 @@ def verify_feeder(
         if recorder and recorder.largest_emergency_excesses and not findings.violations:
             idle = compare_with_idle_feeder(feeder, conditions, solution, recorder, pattern)
         der_mw = solution.der_p_kw / 1e3
+        der_cost = der_mw @ (conditions.der_cost_per_mwh + conditions.der_cost_per_mw2h * der_mw)
+        if (premium := conditions.der_discharge_premium_per_mwh) is not None:
+            der_cost += premium @ der_mw.clip(0)
         totals = FeederTotals(
             bus_voltage_pu=float(bus_voltage_pu),
             draw_mw=flow.draw_mva.real,
             draw_mvar=flow.draw_mva.imag,
-            der_cost=float(der_mw @ (conditions.der_cost_per_mwh + conditions.der_cost_per_mw2h * der_mw)),
+            der_cost=float(der_cost),
             der_secondary_cost=compute_control_cost(conditions.der_secondary_costs, der_mw, solution.der_q_kvar / 1e3),
             device_operation_cost=compute_operation_cost(circuit, conditions, solution.device_setting),
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),

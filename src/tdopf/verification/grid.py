@@ -15,9 +15,10 @@ from tdopf.model.result import (
     create_empty_columns,
     list_transmission_keys,
 )
-from tdopf.model.result_tables import DC_LINES, INTERFACES, RESERVE_ZONES, RESERVES, SHEDDING
+from tdopf.model.result_tables import BATTERIES, DC_LINES, INTERFACES, RESERVE_ZONES, RESERVES, SHEDDING
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.verification.batteries import check_batteries
 from tdopf.verification.feeder import FeederCheck, FeederTotals
 from tdopf.verification.findings import (
     BOUNDARY_TOLERANCE_PU,
@@ -87,7 +88,7 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
     """Check the published transmission ``tables``. ``network`` has the forecast applied."""
     findings = Findings(None)
     expected = name_rows(list_transmission_keys(replace(header, transmission=network)))
-    for table in (DC_LINES, RESERVES, RESERVE_ZONES, INTERFACES):
+    for table in (DC_LINES, BATTERIES, RESERVES, RESERVE_ZONES, INTERFACES):
         if (table.name in expected) != (table.name in tables):
             findings.add_violation(table.file_name, "missing_row" if table.name in expected else "unknown_row")
             expected.pop(table.name, None)
@@ -114,6 +115,8 @@ def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables
     overloads = check_transmission(findings, network, solution, feeder_bus, header.settings.shortage)
     if network.interfaces is not None:
         check_interfaces(findings, network, solution, tables[INTERFACES.name])
+    if network.batteries is not None:
+        check_batteries(findings, network, solution, tables[BATTERIES.name])
     shortfall_mw = 0.0
     if network.reserves is not None:
         bus_error = (tables[RESERVES.name]["bus"] - tables["generators"]["bus"]).astype(float)

@@ -73,6 +73,7 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     der_costs: str | None = None
     held_devices: str | None = None
     generator_ramps: str | None = None
+    batteries: str | None = None
     reserve_zones: str | None = None
     reserve_offers: str | None = None
     interfaces: str | None = None

@@ -16,6 +16,7 @@ from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
 from tdopf.formats.file_tree import FileTree
 from tdopf.formats.grid import group_tables
 from tdopf.formats.grid import tables as grid_tables
+from tdopf.formats.grid.battery_table import BATTERY_COLUMNS, read_batteries
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
@@ -328,7 +329,7 @@ class _DefinitionReader:
         return {}
 
     def _add_groups(self, network: TransmissionNetwork, shortage: ShortagePolicy | None) -> TransmissionNetwork:
-        """Return ``network`` with the reserve zones and the interfaces of the grid's tables."""
+        """Return ``network`` with the batteries, the reserve zones and the interfaces of the grid's tables."""
         reserves, interfaces, problems = network.reserves, network.interfaces, self._problems
         with self._collect_problems():
             if tables := self._read_group_tables(group_tables.RESERVE_TABLES, "reserves" if reserves else None):
@@ -337,6 +338,10 @@ class _DefinitionReader:
         with self._collect_problems():
             if tables := self._read_group_tables(group_tables.INTERFACE_TABLES, "if" if interfaces else None):
                 interfaces = group_tables.read_interfaces(*tables, self._create_row_finder(network, "branch"), problems)
+        with self._collect_problems():
+            if (reference := self._configuration.batteries) is not None:
+                table, find_row = self._read_table(reference, BATTERY_COLUMNS), self._create_row_finder(network, "gen")
+                network = replace(network, batteries=read_batteries(table, network.generators, find_row, problems))
         if reserves and shortage:
             reserves = replace(reserves, shortfall_price_per_mwh=shortage.reserve_price_per_mwh)
         return replace(network, reserves=reserves, interfaces=interfaces)

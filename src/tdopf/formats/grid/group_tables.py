@@ -62,7 +62,7 @@ def read_reserves(
     is_member, seen = np.zeros((len(groups), generator_count), bool), set()
     values: dict[str, dict[int | None, float]] = {"reserve_max_mw": {}, "reserve_cost_per_mwh": {}}
     for row_index, record in enumerate(offers.to_records()):
-        with _report_row(offers, row_index, record, "zone", problems):
+        with report_row(offers, row_index, record, "zone", problems):
             zone, element = _find_group(index_by_name, record, "zone", zones), normalize_name(record["element"] or "")
             row = None if element == "gen.*" else find_generator(element).row
             if (zone, row) in seen:
@@ -88,7 +88,7 @@ def read_interfaces(limits: Table, branches: Table, find_branch: RowFinder, prob
     listed = {normalize_name(record["interface"] or "") for record in branches.to_records()}
     problems += [f"{branches.source}: interface {name!r} has no branch" for name in groups if name not in listed]
     for row_index, record in enumerate(branches.to_records()):
-        with _report_row(branches, row_index, record, "interface", problems):
+        with report_row(branches, row_index, record, "interface", problems):
             interface = _find_group(index_by_name, record, "interface", limits)
             row, sign = find_branch(normalize_name(record["element"] or ""))
             if record["direction"] not in (None, 1, -1):
@@ -105,7 +105,7 @@ def read_interfaces(limits: Table, branches: Table, find_branch: RowFinder, prob
 
 
 @contextmanager
-def _report_row(table: Table, row_index: int, record: Record, kind: str, problems: list[str]) -> Iterator[None]:
+def report_row(table: Table, row_index: int, record: Record, kind: str, problems: list[str]) -> Iterator[None]:
     try:
         yield
     except InputError as error:
@@ -121,7 +121,7 @@ def _read_groups(
         raise InputError(f"{table.source}: the table has {len(records)} rows; expected at most {_MAX_GROUP_COUNT}")
     groups: dict[str, Record] = {}
     for row_index, record in enumerate(records):
-        with _report_row(table, row_index, record, kind, problems):
+        with report_row(table, row_index, record, kind, problems):
             name = normalize_name(record[kind] or "")
             if not 0 < len(name) <= _MAX_NAME_LENGTH or name == "*" or CONTROL_CHARACTER.search(name):
                 raise InputError(f"expected a name other than '*' of 1 to {_MAX_NAME_LENGTH} printable characters")

@@ -77,6 +77,7 @@ def minimize_excesses(
         conditions,
         der_cost_per_mwh=no_cost,
         der_cost_per_mw2h=no_cost,
+        der_discharge_premium_per_mwh=None,
         der_secondary_costs=None,
         device_operation_cost=0.0,
     )

@@ -23,6 +23,7 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
     unpack_arrays,
 )
+from tdopf.solver.feeder.kernels.offer_kinks import get_kink_row
 from tdopf.solver.feeder.kernels.ports import SMALLEST_SQUARED_VOLTAGE, add_port_current, get_port_value, read_port
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
@@ -152,6 +153,11 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
                 pivots[index, term] = get_bound_gradient(controls, terms, term, index) - by_circle
             cost += compute_control_cost(controls[index], control[index])
             pivots[index, RESIDUAL] += controls[index].linear_cost + 2 * controls[index].quadratic_cost * control[index]
+        kink_curvature = 0.0
+        if controls[p].kink_slope:
+            cost, kink_curvature = cost + controls[p].kink_slope * abs(control[p]), terms[get_kink_row(p), CURVATURE]
+            for term in range(RESIDUAL + 1):
+                pivots[p, term] += terms[get_kink_row(p), term]
         is_balanced = network.is_der_balanced[der]
         if is_balanced:
             add_balanced_der(arrays, der)
@@ -177,6 +183,7 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
         isotropic, radial = -terms[circle, RESIDUAL] * circle_scale, terms[circle, CURVATURE] * circle_scale**2
         for index in (q, p):
             diagonal = get_control_curvature(controls, terms, index, regularization) + isotropic
+            diagonal += kink_curvature if index == p else 0.0
             is_free = controls[index].lower < controls[index].upper
             dual_error += is_free * abs(pivots[index, RESIDUAL]) * controls[index].scale
             pivots[index, NEWTON] += pivots[index, RESIDUAL]

@@ -26,6 +26,7 @@ from tdopf.solver.feeder.kernels.layout import (
     unpack_arrays,
 )
 from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS, SIDE_STEP
+from tdopf.solver.feeder.kernels.offer_kinks import center_kinks, compute_side_steps
 from tdopf.solver.feeder.kernels.soft_pairs import center_soft_pairs, step_crossing_pairs
 from tdopf.solver.feeder.kernels.steps import (
     Weights,
@@ -107,6 +108,7 @@ def take_step(arrays: PackedArrays, barrier: float, length: float) -> None:
     write_combination(step[start:], linearization.currents[start:], weights)
     add_scaled(iterate.point[CURRENT, start:], length, step[start:])
     write_combination(step, linearization.multipliers, weights)
+    compute_side_steps(arrays, scalars.barrier, scalars.barrier_step, length)
     add_scaled(iterate.control, length, work.control_step)
     _clip_controls(problem.controls, iterate.control)
     add_scaled(iterate.point[MULTIPLIER], length, step)
@@ -155,3 +157,4 @@ def recenter_iterate(arrays: PackedArrays, barrier: float) -> None:
         slack[index] = select_larger(values[index], 0.0)
     center_pairs(slack, dual, barrier, problem.options[0].active_dual_per_slack)
     center_soft_pairs(arrays, barrier)
+    center_kinks(arrays, barrier)

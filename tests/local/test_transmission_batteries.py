@@ -1,0 +1,106 @@
+"""A transmission generator with stored energy, from a grid's files to a verified result."""
+
+from functools import partial
+
+import pyarrow as pa
+import pytest
+
+from tdopf.formats.result.encoding import encode_table
+from tdopf.formats.result.files import decode_table
+from tdopf.local.solve import LocalSolver
+from tdopf.local.verify import verify_result
+from tdopf.model.errors import InputError
+from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
+
+approx = partial(pytest.approx, abs=2e-3)
+
+# gen.3 becomes a battery of 40 MW without an offer. The price is that of gen.2, 30 $/MWh.
+FIELDS = "mpc.gen(3, 9) = 40; mpc.gen(3, 10) = -40; mpc.gencost(3, 5) = 0;"
+HEADER = "element,capacity_kwh,stored_kwh,min_stored_kwh,charge_efficiency,discharge_efficiency,reserve_minutes\n"
+TABLES = {"batteries": f"{HEADER}gen.3,100000,50000,1000,0.8,0.9,30\n"}
+OFFERS = "element,charge_cost_per_mwh,discharge_cost_per_mwh,stored_kwh,min_stored_kwh,cost_per_mwh\n"
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected_mw", "expected_cost"),
+    [
+        ("20,40,,,", 0, 0),
+        ("20,25,,,", 40, 1000),
+        ("35,50,,,", -40, -1400),
+        (",45,,,", 0, 0),
+        (",45,,,33", -40, -1320),
+        (",25,,,60", 40, 1000),
+        ("35,,,,", -40, -1400),
+        ("20,25,2000,,", 10.8, 270),
+        ("20,25,,48000,", 21.6, 540),
+        ("20,25,,70000,", 0, 0),
+        ("35,50,99000,,", -15, -525),
+        ("35,50,101000,,", 0, 0),
+    ],
+)
+def test_offers_and_energy_decide_the_setpoint(tmp_path, cells, expected_mw, expected_cost):
+    files = solve_rows(read_two_bus_grid(tmp_path, FIELDS, TABLES), f"{OFFERS}gen.3,{cells}")
+    assert read_column(files, "generators", "p_mw")[2] == approx(expected_mw)
+    assert read_summary(files)["objective"] == pytest.approx(1000 + 30 * (50 - expected_mw) + expected_cost, abs=0.05)
+
+
+@pytest.mark.parametrize("has_ramps", [False, True])
+def test_energy_is_carried_until_the_floor_is_reached(tmp_path, has_ramps):
+    ramps = {"generator_ramps": "element,ramp_mw_per_interval\ngen.3,1\n"} if has_ramps else {}
+    grid, setpoints = read_two_bus_grid(tmp_path, FIELDS, TABLES | ramps), []
+    with LocalSolver(grid, process_count=1) as solver:
+        for minute, rows in ((0, "element,stored_kwh\ngen.3,13000"), (10, ""), (15, ""), (20, "")):
+            forecast = parse_rows(grid, rows)
+            files = solver.solve_forecast(forecast, forecast_time=f"2027-01-01T00:{minute:02}:00Z")
+            assert verify_result(grid, forecast, files).violations == ()
+            setpoints.append(read_column(files, "generators", "p_mw")[2])
+    assert setpoints == approx([40, 40, 9.6, 0])
+    assert read_column(files, "batteries", "stored_kwh") == [pytest.approx(1000, abs=0.1)]
+
+
+@pytest.mark.parametrize(("stored_kwh", "expected_mw"), [(50000, 30), (11000, 11.333), (1000, 0)])
+def test_award_is_limited_to_the_energy(tmp_path, stored_kwh, expected_mw):
+    reserves = "mpc.reserves.zones = [0 1 1]; mpc.reserves.req = 30; mpc.reserves.cost = [5; 1];"
+    files = solve_rows(read_two_bus_grid(tmp_path, FIELDS + reserves, TABLES), f"{OFFERS}gen.3,0,99,{stored_kwh},,")
+    assert read_column(files, "reserves", "reserve_mw") == approx([0, 30 - expected_mw, expected_mw])
+
+
+def test_release_check_refuses_other_energy(tmp_path):
+    grid = read_two_bus_grid(tmp_path, FIELDS, TABLES)
+    files = solve_rows(grid)
+    table = decode_table(files["batteries.parquet"])
+    changed = files | {"batteries.parquet": encode_table(table.set_column(1, "stored_kwh", pa.array([6e4])))}
+    assert "gen.3: stored_kwh" in str(verify_result(grid, None, changed).violations[0])
+    violations = verify_result(grid, parse_rows(grid, "element,min_stored_kwh\ngen.3,49000"), files).violations
+    assert any("gen.3: stored_energy" in str(violation) for violation in violations)
+
+
+@pytest.mark.parametrize(
+    ("tables", "row", "message"),
+    [
+        (TABLES, "gen.3,41,40,,,", "charge_cost_per_mwh is 41 for gen.3; expected at most its discharge_cost"),
+        (TABLES, "gen.3,,,,2e5,", "min_stored_kwh is 200000 for gen.3; expected at most its capacity of 100000"),
+        (TABLES, "gen.3,,,2e5,,", "stored_kwh is 200000 for gen.3, above its 100000 kWh"),
+        (TABLES, "gen.2,,,5,,", "stored_kwh needs the generator in the grid's table batteries"),
+        ({}, "gen.*,,3,,,", "discharge_cost_per_mwh needs the generator in the grid's table batteries"),
+    ],
+)
+def test_bad_forecast_row_is_refused(tmp_path, tables, row, message):
+    with pytest.raises(InputError, match=message):
+        parse_rows(read_two_bus_grid(tmp_path, FIELDS, tables), OFFERS + row)
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("gen.9,10,5,,,,", "'gen.9': no such gen"),
+        ("gen.3,10,5,,,,\ngen.3,10,5,,,,", "duplicate row"),
+        ("gen.3,10,,,,,", "stored_kwh is empty"),
+        ("gen.3,10,11,,,,", "stored_kwh 11 must be from 0 to capacity_kwh 10"),
+        ("gen.3,10,5,,92,,", "charge_efficiency 92 must be a fraction"),
+        ("gen.3,10,5,,,,0", "reserve_minutes 0 must be above 0"),
+    ],
+)
+def test_bad_table_row_is_refused(tmp_path, rows, message):
+    with pytest.raises(InputError, match=message):
+        read_two_bus_grid(tmp_path, FIELDS, {"batteries": HEADER + rows})
