@@ -46,7 +46,7 @@ def test_offers_and_energy_decide_the_setpoint(tmp_path, cells, expected_mw, exp
 
 @pytest.mark.parametrize("has_ramps", [False, True])
 def test_energy_is_carried_until_the_floor_is_reached(tmp_path, has_ramps):
-    ramps = {"generator_ramps": "element,ramp_mw_per_interval\ngen.3,1\n"} if has_ramps else {}
+    ramps = {"generator_ramps": "element,ramp_mw\ngen.3,1\n"} if has_ramps else {}
     grid, setpoints = read_two_bus_grid(tmp_path, FIELDS, TABLES | ramps), []
     with LocalSolver(grid, process_count=1) as solver:
         for minute, rows in ((0, "element,stored_kwh\ngen.3,13000"), (10, ""), (15, ""), (20, "")):

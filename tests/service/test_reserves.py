@@ -47,3 +47,13 @@ def test_client_changes_limits_and_reads_awards_and_prices(cluster, client, http
     replay = wait_for_result(client, client.replay_case(grid, format_interval(1)))
     assert replay.summary.objective == pytest.approx(result.summary.objective, rel=1e-6)
     client.delete_grid(grid)
+
+
+def test_transmission_battery_carries_its_energy(client, tmp_path):
+    (tmp_path / "batteries.csv").write_text("element,capacity_kwh,stored_kwh\ngen.2,9000,1500\n")
+    grid = client.add_grid(write_grid(tmp_path, "battery", batteries="batteries.csv")).grid.name
+    forecast = b"feeder,element,p_mw,p_min_mw,discharge_cost_per_mwh\n,gen.2,12,-12,0\n"
+    results = [publish_forecast(client, grid, index, forecast) for index in range(3)]
+    assert [each.read_table("generators").p_mw[1] for each in results] == pytest.approx([12, 6, 0], abs=0.01)
+    assert results[1].read_table("batteries").stored_kwh[0] == pytest.approx(500, abs=1)
+    client.delete_grid(grid)

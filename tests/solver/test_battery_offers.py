@@ -32,7 +32,9 @@ def price(grid):
 
 
 def format_offers(offers):
-    return HEADER + "".join(f"f,storage.{name},{low},{high},\n" for name, (low, high) in zip(NAMES, offers, strict=True))
+    return HEADER + "".join(
+        f"f,storage.{name},{low},{high},\n" for name, (low, high) in zip(NAMES, offers, strict=True)
+    )
 
 
 def test_battery_idles_between_its_offers(grid, price):

@@ -24,7 +24,7 @@ from tdopf.formats.result.files import INITIAL_STATE_FILE, VIOLATIONS_FILE, read
 from tdopf.local.forked_map import map_in_forks
 from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import index_grid
-from tdopf.model.forecast import Forecast, create_empty_forecast
+from tdopf.model.forecast import Forecast, apply_energy_limits, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
@@ -65,6 +65,7 @@ def verify_result(
     if INITIAL_STATE_FILE in files or summary.get("initial_state_digest"):
         decode_named_table(files, INITIAL_STATE_FILE, ())
         forecast = apply_initial_state(forecast, index_grid(grid), files[INITIAL_STATE_FILE])
+    forecast = apply_energy_limits(forecast)
     network, transmission = forecast.transmission, decode_transmission_tables(files)
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
     tables_by_feeder = decode_feeder_tables(files, header.feeder_names)

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.batteries import OFFER_COLUMNS, complete_offers, limit_battery_reserve, narrow_to_stored_energy
 from tdopf.model.branch_ratings import override_ratings
 from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.capacitor_states import hold_stated_capacitors
@@ -34,7 +35,7 @@ ENERGY_ORIGIN_COLUMNS = ("previous_kwh", "previous_kw", "elapsed_hours")
 class FeederOverrides:
     """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
 
-    ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
+    ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and the energies the
     DERs; ``setting`` and ``hold`` the devices. ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
     last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
     ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
@@ -145,6 +146,22 @@ def create_empty_forecast(header: GridHeader) -> Forecast:
     return Forecast(network, feeders, warnings=(*limit_warnings, *warnings), is_shut_down=is_shut_down)
 
 
+def apply_energy_limits(forecast: Forecast) -> Forecast:
+    """Limit the transmission batteries to their stored energy. ``forecast`` must have its initial state, if any."""
+    network, hours = forecast.transmission, forecast.feeders.interval_hours
+    if network.batteries is None:
+        return forecast
+    batteries, unramped = replace(network.batteries, interval_hours=hours), forecast.generators_without_ramps
+    network = replace(
+        network, batteries=batteries, generators=narrow_to_stored_energy(network.generators, batteries, hours)
+    )
+    return replace(
+        forecast,
+        transmission=limit_battery_reserve(network, hours),
+        generators_without_ramps=unramped and narrow_to_stored_energy(unramped, batteries, hours),
+    )
+
+
 def list_connected_buses(header: GridHeader, feeders: OverrideTable) -> list[int]:
     """Return the bus number of each feeder that is in service."""
     return list(compress(header.feeder_bus_numbers, feeders.get_service_flags().tolist()))
@@ -228,12 +245,20 @@ def _override_conditions(
     load_columns = _slice_columns(columns, 0, load_count)
     nominal_kw = _override_power(ders.nominal_kw, _slice_columns(columns, load_count, len(ders.name)), "p_mw", 1e3)
     stored_kwh = override_values(ders.stored_kwh, columns.get("stored_kwh"))
+    min_stored_kwh = np.fmax(ders.reserve_kwh, columns["min_stored_kwh"]) if "min_stored_kwh" in columns else None
+    cost_per_mwh, premium = override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")), None
+    if not columns.keys().isdisjoint(OFFER_COLUMNS):
+        offers = (columns.get(name, np.full(len(cost_per_mwh), np.nan)) for name in OFFER_COLUMNS)
+        cost_per_mwh, discharge_cost = complete_offers(cost_per_mwh, *offers)
+        premium = discharge_cost - cost_per_mwh
     conditions = replace(
         own,
         load_kw=_override_load_power(circuit.loads, own.load_kw, load_columns, "p_mw"),
         load_kvar=_override_load_power(circuit.loads, own.load_kvar, load_columns, "q_mvar"),
-        **compute_der_bounds(ders, nominal_kw, stored_kwh, interval_hours),
-        der_cost_per_mwh=override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")),
+        **compute_der_bounds(ders, nominal_kw, stored_kwh, interval_hours, min_stored_kwh),
+        der_min_stored_kwh=min_stored_kwh,
+        der_discharge_premium_per_mwh=premium,
+        der_cost_per_mwh=cost_per_mwh,
         der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),
         voltage_margin_pu=override_values(own.voltage_margin_pu, columns.get("voltage_margin_pu")).item(),
         ampacity_scale=override_values(own.ampacity_scale, columns.get("ampacity_scale")).item() or np.inf,

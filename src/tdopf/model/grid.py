@@ -43,6 +43,8 @@ class FeederConditions:
     # The secondary costs, which only a case's conditions have.
     der_secondary_costs: ControlCosts | None = None
     device_operation_cost: float = 0.0  # $/h per tap or capacitor step.
+    der_discharge_premium_per_mwh: FloatArray | None = None  # It adds to der_cost_per_mwh above 0 MW.
+    der_min_stored_kwh: FloatArray | None = None  # It replaces Ders.reserve_kwh, and is at least that.
 
     def shed_load(self, fraction: float) -> "FeederConditions":
         """Return the conditions with the loads that are served at ``FeederSolution.shed_fraction``."""

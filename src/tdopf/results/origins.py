@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.forecast.stored_energy import list_unstated_energy
+from tdopf.formats.forecast.stored_energy import has_stored_energy, list_unstated_energy
 from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import decode_table
 from tdopf.model.element_index import GridIndex
@@ -16,7 +16,7 @@ def reuse_initial_state(index: GridIndex, initial_state: bytes) -> bytes | None:
     is_needed = {
         "p_mw": settings.generator_ramp_mw is not None,
         "setting": settings.optimize_discrete_controls and len(index.device_range) > 0,
-        "stored_kwh": index.capacity_kwh.any(),
+        "stored_kwh": has_stored_energy(index),
     }
     stated = {name for name in table.column_names if table[name].null_count < len(table)}
     if any(is_needed[name] and name not in stated for name in is_needed):
@@ -38,4 +38,6 @@ def list_unstated_origins(index: GridIndex, forecast: Forecast) -> list[str]:
             missing.append("the setting of every regulator and capacitor")
     if list_unstated_energy(index, forecast, np.ones(len(index.capacity_kwh), bool)):
         missing.append("the stored_kwh of every storage unit, and of every generator with UseFuel")
+    if (batteries := forecast.transmission.batteries) is not None and np.isnan(batteries.stated_kwh).any():
+        missing.append("the stored_kwh of every transmission battery")
     return missing

@@ -10,6 +10,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from tdopf.formats.forecast.battery_rules import (
+    BATTERY_COLUMNS,
+    check_feeder_batteries,
+    check_transmission_batteries,
+    override_batteries,
+)
 from tdopf.formats.forecast.capability_curves import limit_to_capability_curves
 from tdopf.formats.forecast.group_rules import check_interface_limits, check_reserve_offers
 from tdopf.formats.forecast.intervals import (
@@ -125,7 +131,7 @@ _VALUE_COLUMNS_BY_VERSION = {
 _FEEDER_SECTIONS = {
     **dict.fromkeys(("scale", "p_mw"), (LOAD_SECTION, DER_SECTION)),
     "q_mvar": (LOAD_SECTION, LOAD_SECTION),
-    **dict.fromkeys(("cost_per_mwh", "cost_per_mw2h", "stored_kwh"), (DER_SECTION, DER_SECTION)),
+    **dict.fromkeys(("cost_per_mwh", "cost_per_mw2h", "stored_kwh", *BATTERY_COLUMNS), (DER_SECTION, DER_SECTION)),
     **dict.fromkeys(("setting", "hold"), (DEVICE_SECTION, DEVICE_SECTION)),
     **dict.fromkeys(
         ("voltage_min_pu", "voltage_max_pu", "voltage_margin_pu", "ampacity_scale"), (LIMITS_SECTION, LIMITS_SECTION)
@@ -312,12 +318,16 @@ def _resolve_values(
     warnings += [
         f"{source}: {text}" for text in check_feeder_values(feeder_values, selected_rows, rows, index, problems)
     ]
+    check_feeder_batteries(feeder_values, selected_rows, rows, index, problems)
     values, selected_rows = gather_values(names, targets[index.transmission_start :])
     if not is_lenient:
         clear_class_values(values, selected_rows, rows, index)
     if "rating_scale" in values:
         check_rating_scales(values["rating_scale"], selected_rows["rating"], rows, index, problems)
     check_reserve_offers(values, selected_rows, rows, index, problems)
+    warnings += [
+        f"{source}: {text}" for text in check_transmission_batteries(values, selected_rows, rows, index, problems)
+    ]
     problems.raise_if_any()
     columns = {
         name: _pack_column(name, feeder_values[name], index) for name in _FEEDER_SECTIONS if name in feeder_values
@@ -330,7 +340,7 @@ def _override_network(
 ) -> TransmissionNetwork:
     problems = ProblemList(source)
     network = apply_shared_limits(apply_live_state(header, apply_transmission_overrides(own, values), values, problems))
-    network = scale_branch_loads(own, network, values)
+    network = override_batteries(scale_branch_loads(own, network, values), values)
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
     generators, curve_warnings = limit_to_capability_curves(own.generators, generators, problems)

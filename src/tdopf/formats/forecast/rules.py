@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 
@@ -23,6 +22,7 @@ from tdopf.model.transmission import Buses, Generators, TransmissionNetwork, com
 _DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
 _LOADS = (ElementClass.LOAD, ElementClass.BUS)
 _SOURCES = (*_DERS, ElementClass.GEN)
+_BATTERIES = (ElementClass.STORAGE, ElementClass.GEN)
 _DEVICES = (ElementClass.TRANSFORMER, ElementClass.CAPACITOR)
 _SWITCHED_CLASSES = (ElementClass.GEN, ElementClass.BRANCH, ElementClass.DCLINE, ElementClass.SHUNT)
 _VOLTAGES = (ElementClass.LIMITS, ElementClass.BUS)
@@ -60,7 +60,10 @@ VALUE_COLUMNS = {
     ),
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
-    "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE, ElementClass.GENERATOR), non_negative_classes=()),
+    "charge_cost_per_mwh": ValueColumn("charge_cost_per_mwh", _BATTERIES, non_negative_classes=()),
+    "discharge_cost_per_mwh": ValueColumn("discharge_cost_per_mwh", _BATTERIES, non_negative_classes=()),
+    "stored_kwh": ValueColumn("stored_kwh", (*_BATTERIES, ElementClass.GENERATOR), non_negative_classes=()),
+    "min_stored_kwh": ValueColumn("min_stored_kwh", _BATTERIES),
     "setting": ValueColumn("setting", (*_DEVICES, ElementClass.BRANCH), non_negative_classes=(), kind=ColumnKind.RATIO),
     "shift_deg": ValueColumn("shift_deg", (ElementClass.BRANCH,), non_negative_classes=()),
     "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
@@ -217,7 +220,10 @@ def check_feeder_values(
         )
 
     if "stored_kwh" in values:
-        warnings = _clamp_stored_energy(values["stored_kwh"], index, partial(describe_cell, "stored_kwh"), problems)
+        ders = index.list_targets(DER_SECTION)
+        warnings = clamp_stored_energy(
+            values["stored_kwh"], ders, index.capacity_kwh, lambda k: describe_cell("stored_kwh", ders[k]), problems
+        )
     if "setting" in values:
         devices = index.list_targets(DEVICE_SECTION)
         whole = round_settings(values["setting"][devices], index.device_range)
@@ -275,17 +281,20 @@ def check_rating_scales(
     )
 
 
-def _clamp_stored_energy(
-    stored_kwh: FloatArray, index: GridIndex, describe_target: Callable[[int], str], problems: ProblemList
+def clamp_stored_energy(
+    stored_kwh: FloatArray,
+    units: np.ndarray,
+    capacity_kwh: FloatArray,
+    describe_unit: Callable[[int], str],
+    problems: ProblemList,
 ) -> list[str]:
-    """Clamp ``stored_kwh``, which is per target, to each unit's range; return the warnings."""
-    ders, capacity_kwh = index.list_targets(DER_SECTION), index.capacity_kwh
-    clamped_kwh = np.clip(stored_kwh[ders], 0.0, capacity_kwh)
-    excess_kwh = stored_kwh[ders] - clamped_kwh
+    """Clamp the entries ``units`` of ``stored_kwh`` to each unit's range; return the warnings."""
+    clamped_kwh = np.clip(stored_kwh[units], 0.0, capacity_kwh)
+    excess_kwh = stored_kwh[units] - clamped_kwh
 
     def describe_reading(k: int) -> str:
         side = f"above its {capacity_kwh[k]:g} kWh" if excess_kwh[k] > 0 else "below 0 kWh"
-        return f"{describe_target(int(ders[k]))}, {side}"
+        return f"{describe_unit(k)}, {side}"
 
     problems.add_where(
         np.abs(excess_kwh) > _STORED_ENERGY_TOLERANCE * capacity_kwh,
@@ -298,7 +307,7 @@ def _clamp_stored_energy(
     warnings = [f"{describe_reading(k)}; it is clamped to that" for k in clamped[:_LISTED_READING_COUNT]]
     if len(clamped) > _LISTED_READING_COUNT:
         warnings.append(f"stored_kwh is clamped for {len(clamped) - _LISTED_READING_COUNT} more storage units")
-    stored_kwh[ders] = clamped_kwh
+    stored_kwh[units] = clamped_kwh
     return warnings
 
 

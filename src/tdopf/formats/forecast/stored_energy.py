@@ -1,10 +1,34 @@
 """The stored energy and fuel that a case takes over from the last published result."""
 
+from dataclasses import replace
+
 import numpy as np
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.batteries import advance_battery_energy
 from tdopf.model.element_index import DER_SECTION, GridIndex
-from tdopf.model.forecast import Forecast
+from tdopf.model.forecast import Forecast, override_values
+
+_UNKNOWN_ENERGY_CAUSE = "the last result has none for them, and the forecast has no stored_kwh"
+
+
+def has_stored_energy(index: GridIndex) -> bool:
+    return bool(index.capacity_kwh.any()) or index.header.transmission.batteries is not None
+
+
+def carry_battery_energy(
+    forecast: Forecast, stored_kwh: FloatArray, p_mw: FloatArray, hours: FloatArray, is_result: bool
+) -> Forecast:
+    """Start each transmission battery from ``stored_kwh`` after ``p_mw`` for ``hours``, all given per generator."""
+    if (batteries := forecast.transmission.batteries) is None:
+        return forecast
+    rows, warnings = batteries.generator_index, forecast.warnings
+    carried_kwh = advance_battery_energy(batteries, stored_kwh[rows], np.nan_to_num(p_mw[rows]), hours[rows])
+    if is_result and len(unknown := rows[np.isnan(carried_kwh) & np.isnan(batteries.stated_kwh)]):
+        names = ", ".join(f"gen.{row + 1}" for row in unknown)
+        warnings += (f"the model's stored energy applies to {names}: {_UNKNOWN_ENERGY_CAUSE}",)
+    batteries = replace(batteries, stored_kwh=override_values(batteries.stored_kwh, carried_kwh))
+    return replace(forecast, transmission=replace(forecast.transmission, batteries=batteries), warnings=warnings)
 
 
 def list_unstated_energy(index: GridIndex, forecast: Forecast, is_selected: BoolArray) -> list[str]:
@@ -25,6 +49,6 @@ def describe_unknown_energy(index: GridIndex, forecast: Forecast, is_unknown: Bo
     if not (names := list_unstated_energy(index, forecast, is_unknown)):
         return []
     return [
-        f"the model's stored energy applies to {len(names)} units, the first in feeder {names[0]}: the last result "
-        "has none for them, and the forecast has no stored_kwh"
+        f"the model's stored energy applies to {len(names)} units, the first in feeder {names[0]}: "
+        f"{_UNKNOWN_ENERGY_CAUSE}"
     ]

@@ -46,6 +46,7 @@ def read_batteries(
         charge_cost_per_mwh=unstated,
         discharge_cost_per_mwh=unstated,
         cost_per_mwh=unstated,
+        interval_hours=0.0,
     )
 
 

@@ -1,8 +1,9 @@
 """The kink at 0 MW between a battery's charge and discharge offers.
 
-The cost ``h * abs(P)`` is the least ``h * t`` with ``-t <= P <= t``. Its barrier problem has a closed-form ``t``, and the
-derivative ``h * P / t``. Newton's method on that alone would jump across the kink, so the curvature uses a dual estimate
-of ``P / t``, the *side*, from -1 to 1. It is stored, plus ``_SIDE_OFFSET``, in the dual of Q's absent third inequality.
+The cost ``h * abs(P)`` is the least ``h * t`` with ``-t <= P <= t``. Its barrier problem has a closed-form ``t``, and
+the derivative ``h * P / t``. Newton's method on that alone would jump across the kink, so the curvature uses a dual
+estimate of ``P / t``, the side, from -1 to 1. It is stored, plus ``_SIDE_OFFSET``, in the dual of Q's absent third
+inequality.
 """
 
 import math
@@ -32,17 +33,17 @@ def get_kink_row(index: int) -> int:
 
 
 @compile_inline
-def _solve_kink(control: Record, value: float, barrier: float) -> tuple[float, float, float]:
-    """Return the kink's width, the hypotenuse of that and ``value``, and ``t``."""
+def _solve_kink(control: Record, value: float, barrier: float) -> tuple[float, float]:
+    """Return the kink's width, and ``t``."""
     width = max(barrier * control.weight / control.kink_slope, _SMALLEST_WIDTH)
-    root = math.hypot(width, value)
-    return width, root, width + root
+    return width, width + math.sqrt(width * width + value * value)
 
 
 @compile_inline
 def _linearize_side(control: Record, value: float, side: float, barrier: float) -> tuple[float, float, float]:
     """Return the side's Newton step, and its derivatives by the barrier and by P."""
-    _, root, bound = _solve_kink(control, value, barrier)
+    width, bound = _solve_kink(control, value, barrier)
+    root = bound - width
     by_barrier = -side * control.weight / (control.kink_slope * root)
     return value / bound - side, by_barrier, (1 - side * value / root) / bound
 
@@ -54,13 +55,13 @@ def condense_kinks(arrays: PackedArrays, barrier: float) -> tuple[float, float]:
     gap = lagrangian = 0.0
     for index in range(0, len(problem.controls), 2):
         control = problem.controls[index]
-        if slope := control.kink_slope:
-            row, value = get_kink_row(index), iterate.control[index]
+        if control.kink_slope:
+            slope, row, value = control.kink_slope, get_kink_row(index), iterate.control[index]
             side = min(max(iterate.dual[row] - _SIDE_OFFSET, -1.0), 1.0)
             newton, by_barrier, by_value = _linearize_side(control, value, side, barrier)
             work.terms[row, NEWTON], work.terms[row, BY_BARRIER] = slope * newton, slope * by_barrier
             work.terms[row, RESIDUAL], work.terms[row, CURVATURE] = slope * side, slope * by_value
-            width, _, bound = _solve_kink(control, value, barrier)
+            width, bound = _solve_kink(control, value, barrier)
             gap += slope * (bound - side * value)
             lagrangian += slope * (bound - abs(value) - width * math.log(2 * width * bound / control.scale**2))
     return gap, lagrangian
@@ -89,4 +90,4 @@ def center_kinks(arrays: PackedArrays, barrier: float) -> None:
         control = problem.controls[index]
         if control.kink_slope:
             row, value = get_kink_row(index), iterate.control[index]
-            iterate.slack[row], iterate.dual[row] = 1.0, _SIDE_OFFSET + value / _solve_kink(control, value, barrier)[2]
+            iterate.slack[row], iterate.dual[row] = 1.0, _SIDE_OFFSET + value / _solve_kink(control, value, barrier)[1]
