@@ -72,3 +72,10 @@ def test_floor_limits_the_discharge(grid, floor_kwh, expected_kw):
 def test_bad_row_is_refused(grid, rows, message):
     with pytest.raises(InputError, match=message):
         parse_rows(grid, HEADER + rows)
+
+
+@pytest.mark.parametrize("spread", [1e-9, 1e-6, 1e-3, 0.1])
+@pytest.mark.parametrize("offer", [-20, 0, 15, 60])
+def test_cold_start_at_the_kink_converges(grid, price, offer, spread):
+    files = solve_rows(grid, f"{HEADER}f,storage.*,{offer},{offer + spread},")
+    assert read_column(files, "ders", "p_kw") == pytest.approx([600 if offer < price else -600] * 4, abs=0.01)

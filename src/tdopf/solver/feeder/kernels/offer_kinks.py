@@ -23,7 +23,7 @@ from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
 
 _SIDE_OFFSET = 4.0  # No change of side then lowers the dual enough for step_pairs to correct it.
-_SMALLEST_WIDTH = 1e-150
+_SMALLEST_RELATIVE_WIDTH = 1e-14  # At a barrier of 0, a narrower kink overflows the single-precision columns.
 
 
 @compile_inline
@@ -35,7 +35,7 @@ def get_kink_row(index: int) -> int:
 @compile_inline
 def _solve_kink(control: Record, value: float, barrier: float) -> tuple[float, float]:
     """Return the kink's width, and ``t``."""
-    width = max(barrier * control.weight / control.kink_slope, _SMALLEST_WIDTH)
+    width = max(barrier * control.weight / control.kink_slope, _SMALLEST_RELATIVE_WIDTH * control.scale)
     return width, width + math.sqrt(width * width + value * value)
 
 
