@@ -1,7 +1,6 @@
 """The typed client of the HTTP API."""
 
 import os
-import secrets
 import tempfile
 import time
 import uuid
@@ -10,7 +9,7 @@ from contextlib import suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Self, TypeAlias
+from typing import Self
 
 import httpx
 import msgspec
@@ -26,24 +25,22 @@ from tdopf.api.errors import (
     UnavailableError,
     create_error,
 )
+from tdopf.api.feeder_methods import FeederMethods
 from tdopf.api.freshness import CaseFile, add_freshness, get_freshness
 from tdopf.api.gateways import GatewayPool, decode_reply, format_path
+from tdopf.api.inputs import CaseId, ForecastTable, format_case_name, get_file_name, read_table
 from tdopf.api.preconditions import Precondition, Repetition, has_retention_period
 from tdopf.api.result import Result
 from tdopf.api.tables import Series
+from tdopf.api.token_methods import TokenMethods
 from tdopf.model.forecast_time import format_revision
 
-if TYPE_CHECKING:
-    import pandas
-
-ForecastTable: TypeAlias = "bytes | str | os.PathLike[str] | pandas.DataFrame"
-CaseId = str | datetime
 ReportProgress = Callable[[int, int | None], None]
 
 _POLL_SECONDS = 2.0  # A long poll is split into requests of this duration.
 
 
-class Client:
+class Client(FeederMethods, TokenMethods):
     """A connection to a cluster, which fails over between its gateways. Safe to share between threads.
 
     ``urls`` (a sequence, or comma-separated), ``token`` and ``ca_file`` default to the environment variables
@@ -141,7 +138,7 @@ class Client:
         self, grid: str, forecast: ForecastTable, forecast_time: str | datetime, *, deadline: float | None = None
     ) -> types.Case:
         """Submit a CSV or Parquet file, its bytes, or a data frame. Returns once the forecast is durable."""
-        path = format_path("grids", grid, "forecasts", _format_case_id(forecast_time))
+        path = format_path("grids", grid, "forecasts", format_case_name(forecast_time))
         return self._send_table(grid, "PUT", path, forecast, {"deadline": deadline})
 
     def correct_forecast(
@@ -152,7 +149,7 @@ class Client:
         A table that is already a correction of that time gives its case, so the call is safe to repeat. The exception
         is the newest correction if it failed, was late or superseded, or was for an earlier model.
         """
-        forecast_time, table = self.get_case(grid, forecast_time).forecast_time, _read_table(forecast)
+        forecast_time, table = self.get_case(grid, forecast_time).forecast_time, read_table(forecast)
         corrections: list[types.Case] = []
         with suppress(NotFoundError):
             while True:
@@ -162,12 +159,12 @@ class Client:
         if case and not (case is corrections[-1] and self._needs_new_solve(case)):
             warning = f"this table is already case {case.case_id}; to solve it again, submit it for {next_id}"
             return msgspec.structs.replace(case, warnings=(warning,))
-        query: dict[str, object] = {"deadline": deadline, "file_name": _get_file_name(forecast)}
+        query: dict[str, object] = {"deadline": deadline, "file_name": get_file_name(forecast)}
         return self._send_table(grid, "PUT", format_path("grids", grid, "forecasts", next_id), table, query)
 
     def withdraw_case(self, grid: str, case_id: CaseId) -> types.Case:
         """End an unpublished case, so that it neither blocks earlier forecast times nor makes ``latest`` stale."""
-        path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id))
         return self._gateways.request_json(
             "DELETE", path, types.Case, precondition=_create_precondition(grid, requires_etag=True)
         )
@@ -181,7 +178,7 @@ class Client:
         deadline: float | None = None,
     ) -> types.Case:
         """Submit a case that is solved, verified and stored, but never becomes ``latest``."""
-        query = {"time": forecast_time and _format_case_id(forecast_time), **_create_study_query(deadline)}
+        query = {"time": forecast_time and format_case_name(forecast_time), **_create_study_query(deadline)}
         return self._send_table(grid, "POST", format_path("grids", grid, "studies"), forecast, query)
 
     def replay_case(
@@ -192,9 +189,9 @@ class Client:
         ``forecast`` replaces its whole table, which ``read_forecast`` returns.
         """
         if forecast is not None:
-            path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "studies")
+            path = format_path("grids", grid, "forecasts", format_case_name(case_id), "studies")
             return self._send_table(grid, "POST", path, forecast, _create_study_query(deadline))
-        path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "replays")
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id), "replays")
         return self._gateways.request_json(
             "POST",
             path,
@@ -223,7 +220,7 @@ class Client:
         elif isinstance(forecasts, str | bytes):
             raise InvalidRequestError("forecasts must be a sequence or a mapping of tables, not one table")
         else:
-            tables = [(_get_file_name(table) or str(index), table) for index, table in enumerate(forecasts)]
+            tables = [(get_file_name(table) or str(index), table) for index, table in enumerate(forecasts)]
         batch_id = batch_id or uuid.uuid4().hex[-12:]
         path = format_path("grids", grid, "batches", batch_id)
         body = msgspec.json.encode(batches.BatchRequest(len(tables), deadline, stores_nodes))
@@ -236,7 +233,7 @@ class Client:
             body=body,
             precondition=precondition,
         )
-        readers = [(label, partial(_read_table, table)) for label, table in tables]
+        readers = [(label, partial(read_table, table)) for label, table in tables]
         upload_studies(self._gateways, path, precondition, readers, report_progress)
         return self.get_batch(grid, batch_id)
 
@@ -281,7 +278,7 @@ class Client:
 
     def get_case(self, grid: str, case_id: CaseId, *, wait: float = 0.0) -> types.Case:
         """Return a case, after waiting up to ``wait`` seconds for a final status."""
-        path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id))
         return self._gateways.request_json("GET", path, types.Case, wait_seconds=wait)
 
     def wait_for_case(self, case: types.Case) -> types.Case:
@@ -305,28 +302,28 @@ class Client:
     ) -> list[types.Case]:
         """Return forecasts, or studies and replays, newest first. ``before`` is the last ID of the previous page."""
         path = format_path("grids", grid, "studies" if studies else "forecasts")
-        query = {"before": before and _format_case_id(before), "limit": limit}
+        query = {"before": before and format_case_name(before), "limit": limit}
         return self._gateways.request_json("GET", path, list[types.Case], query=query)
 
     def read_forecast(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the table of a case, as it was submitted."""
-        return self._gateways.get_case_file(format_path("grids", grid, "forecasts", _format_case_id(case_id), "table"))
+        return self._gateways.get_case_file(format_path("grids", grid, "forecasts", format_case_name(case_id), "table"))
 
     def read_initial_state(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the Parquet table of the state that a case started from, also if it failed."""
-        path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "initial-state")
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id), "initial-state")
         return self._gateways.get_case_file(path)
 
     def list_violations(
         self, grid: str, case_id: CaseId, *, feeder: str | None = None, limit: int | None = None
     ) -> types.BindingLimits:
         """Return the first ``limit`` limits that an infeasible or degraded case exceeds, filtered as binding limits."""
-        path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "violations")
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id), "violations")
         return self._gateways.request_json("GET", path, types.BindingLimits, query={"feeder": feeder, "limit": limit})
 
     def read_violations(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the Parquet table of every limit that an infeasible or degraded case exceeds."""
-        path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "violations.parquet")
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id), "violations.parquet")
         return self._gateways.get_case_file(path)
 
     def get_latest(self, grid: str) -> types.LatestSummary:
@@ -369,18 +366,18 @@ class Client:
         if isinstance(case_id, types.LatestSummary):
             assert case_id.forecast_time
             freshness, case_id = get_freshness(case_id), format_revision(case_id.forecast_time, case_id.revision)
-        path = format_path("grids", grid, "results", _format_case_id(case_id))
+        path = format_path("grids", grid, "results", format_case_name(case_id))
         info = self._gateways.request_json("GET", path, types.ResultInfo)
         return Result(self._gateways, add_freshness(info, freshness))
 
     def get_series(self, grid: str, element: str, start: str | datetime, end: str | datetime) -> Series:
         """Return the values of an ``element``, such as bus.7 or feeder.NAME, in each result of a range of times."""
-        query: dict[str, object] = {"element": element, "start": _format_case_id(start), "end": _format_case_id(end)}
+        query: dict[str, object] = {"element": element, "start": format_case_name(start), "end": format_case_name(end)}
         return self._gateways.request_json("GET", format_path("grids", grid, "series"), Series, query=query)
 
     def get_progress(self, grid: str, case_id: CaseId | None = None) -> types.Progress:
         """Return the iterations of ``case_id`` while it runs; by default, of a running case or the last one."""
-        query = {"case": case_id and _format_case_id(case_id)}
+        query = {"case": case_id and format_case_name(case_id)}
         return self._gateways.request_json("GET", format_path("grids", grid, "progress"), types.Progress, query=query)
 
     def get_health(self) -> types.ClusterHealth:
@@ -390,31 +387,6 @@ class Client:
         """Resume serving ``grid`` although etcd has lost some of its publications."""
         path = format_path("grids", grid, "acknowledge-loss")
         self._gateways.request_no_content("POST", path, precondition=_create_precondition(grid))
-
-    def rotate_token(
-        self,
-        scope: types.TokenScope,
-        token: str | None = None,
-        *,
-        overlap_seconds: float = types.DEFAULT_OVERLAP_SECONDS,
-    ) -> str:
-        """Return the new token: ``token`` or a random one. Earlier ones expire within ``overlap_seconds``."""
-        token = token or f"{scope}-{secrets.token_hex(24)}"
-        body = msgspec.json.encode(types.TokenUpdate(token, overlap_seconds))
-        path = format_path("tokens", scope)
-        try:
-            self._gateways.request_no_content(
-                "PUT",
-                path,
-                precondition=Precondition(path, Repetition.NEVER, requires_etag=True),
-                headers={"Content-Type": types.JSON_MEDIA_TYPE},
-                body=body,
-                next_token=token if scope == "admin" and token.isascii() and token.isprintable() else None,
-            )
-        except UnavailableError as error:
-            message = f"{error}. The rotation may have taken effect: if so, the {scope} token is now {token}"
-            raise UnavailableError(message, error.status_code) from error
-        return token
 
     def _has_table(self, correction: types.Case, table: bytes) -> bool:
         with suppress(ExpiredError):
@@ -436,7 +408,7 @@ class Client:
     def _send_table(
         self, grid: str, method: str, path: str, forecast: ForecastTable, query: dict[str, object]
     ) -> types.Case:
-        body, query = _read_table(forecast), {"file_name": _get_file_name(forecast)} | query
+        body, query = read_table(forecast), {"file_name": get_file_name(forecast)} | query
         headers = {"Content-Type": types.detect_table_media_type(body)}
         return self._gateways.request_json(
             method,
@@ -451,28 +423,6 @@ class Client:
 
 def _create_precondition(grid: str, repetition: Repetition = Repetition.SAME_GRID, **options: bool) -> Precondition:
     return Precondition(format_path("grids", grid, "etag"), repetition, **options)
-
-
-def _get_file_name(table: ForecastTable) -> str | None:
-    return os.fsencode(Path(table).name).decode(errors="replace") if isinstance(table, str | os.PathLike) else None
-
-
-def _read_table(table: ForecastTable) -> bytes:
-    if isinstance(table, str | os.PathLike):
-        return Path(table).read_bytes()
-    if isinstance(table, bytes):
-        return table
-    index_columns = [name for name in table.index.names if name is not None and name not in table.columns]
-    try:
-        return (table.reset_index(index_columns) if index_columns else table).to_parquet(index=False)
-    except (ValueError, TypeError) as error:
-        raise InvalidRequestError(
-            f"the data frame is not a valid table; use None for an empty cell: {error}"
-        ) from error
-
-
-def _format_case_id(case_id: CaseId) -> str:
-    return case_id.isoformat() if isinstance(case_id, datetime) else case_id
 
 
 def _create_study_query(deadline: float | None) -> dict[str, object]:

@@ -7,7 +7,6 @@ import pytest
 
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.service import limits
-from tdopf.service.access import Access
 from tdopf.service.admission import MAX_QUEUED_REQUESTS, AdmissionControl
 from tdopf.service.errors import HttpError
 from tdopf.service.limits import GatewaySettings, iterate_body
@@ -15,8 +14,8 @@ from tdopf.service.scheduler import RequestScheduler
 from tests.support.simulated_cluster import run_in_virtual_time
 
 
-async def count_admitted(admission, request_count, level, **options):
-    requests = [admission.admit_request(level, **options) for _ in range(request_count)]
+async def count_admitted(admission, request_count, token_name, **options):
+    requests = [admission.admit_request(token_name, **options) for _ in range(request_count)]
     outcomes = await asyncio.gather(*requests, return_exceptions=True)
     assert all(outcome is None or outcome.reply.status_code == 429 for outcome in outcomes)
     return outcomes.count(None)
@@ -25,18 +24,18 @@ async def count_admitted(admission, request_count, level, **options):
 def test_priority_forecast_is_admitted_when_its_token_is_exhausted():
     async def run_scenario():
         admission = AdmissionControl(GatewaySettings(writes_per_second=0.01))
-        assert await count_admitted(admission, 100, Access.SUBMIT, is_read=False) == 1
+        assert await count_admitted(admission, 100, "submit", is_read=False) == 1
         with enter_work_class(WorkClass.PRIORITY):
-            assert 10 <= await count_admitted(admission, 100, Access.SUBMIT, is_read=False, grid="main") <= 12
-            assert await count_admitted(admission, 1, Access.SUBMIT, is_read=False, grid="other") == 1
-        assert await count_admitted(admission, 1, Access.SUBMIT, is_read=True) == 1
+            assert 10 <= await count_admitted(admission, 100, "submit", is_read=False, grid="main") <= 12
+            assert await count_admitted(admission, 1, "submit", is_read=False, grid="other") == 1
+        assert await count_admitted(admission, 1, "submit", is_read=True) == 1
 
     asyncio.run(run_scenario())
 
 
 def test_backlog_is_bounded_even_within_the_rate_limit():
     admission = AdmissionControl(GatewaySettings())
-    admitted_count = asyncio.run(count_admitted(admission, 2 * MAX_QUEUED_REQUESTS, Access.READ, is_read=True))
+    admitted_count = asyncio.run(count_admitted(admission, 2 * MAX_QUEUED_REQUESTS, "read", is_read=True))
     assert MAX_QUEUED_REQUESTS <= admitted_count <= MAX_QUEUED_REQUESTS + 4
 
 

@@ -10,10 +10,9 @@ from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.transport.tasks import wait_for_event
 from tdopf.model.case_status import CaseStatus
 from tdopf.service import long_poll, state
-from tdopf.service.access import Access
-from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.handlers import cases
 from tdopf.service.long_poll import LongPolls
+from tdopf.service.permissions import PRINCIPAL, SCOPE_PRINCIPALS
 from tdopf.service.scheduler import RequestScheduler
 from tests.support.simulated_cluster import run_in_virtual_time
 
@@ -48,7 +47,7 @@ class WatchedRegister:
         return value
 
     def start_poll(self, known_value, timeout_seconds=60):
-        REQUEST_ACCESS.set(Access.READ)
+        PRINCIPAL.set(SCOPE_PRINCIPALS["read"])
         request = SimpleNamespace(path="/latest", transport=object())
         poll = self.polls.poll_until(
             request, "grid", self.read_value, lambda value: value != known_value, timeout_seconds
@@ -115,7 +114,7 @@ def test_shared_read_does_not_return_the_successor_of_an_expected_case(monkeypat
         register.write_value(create_case(CaseStatus.QUEUED, "case original"))
         gateway = SimpleNamespace(long_polls=register.polls, find_case=lambda *_: register.read_value())
         request = SimpleNamespace(path="/case", transport=object())
-        REQUEST_ACCESS.set(Access.READ)
+        PRINCIPAL.set(SCOPE_PRINCIPALS["read"])
         for expected in ("", "case original"):  # The shared read runs in the first request's context.
             state.EXPECTED_CASE.set(expected)
             polls.append(asyncio.create_task(cases.get_case(gateway, request, "grid", "case", wait=60)))

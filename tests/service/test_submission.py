@@ -13,8 +13,8 @@ from openapi_spec_validator import validate
 
 from tdopf.api.errors import InvalidRequestError
 from tdopf.cluster.config.schema import Role
-from tdopf.service.access import Access
 from tdopf.service.application import ROUTES
+from tdopf.service.permissions import Access
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
 from testbed.grids import SMALL_TRANSMISSION
 from testbed.service import FEEDER_ROWS, encode_forecast, format_interval, open_http, write_grid

@@ -32,11 +32,12 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.supervisor.status_tokens import read_current_tokens
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.service.access import Access, AccessControl
+from tdopf.service.access import AccessControl
 from tdopf.service.admission import AdmissionControl
 from tdopf.service.application import _Dispatcher
 from tdopf.service.errors import HttpError
 from tdopf.service.limits import GatewaySettings
+from tdopf.service.permissions import SCOPE_PRINCIPALS, Access
 from tdopf.service.routing import Route
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until_async
 
@@ -73,7 +74,7 @@ async def has_stored_rotations(context):
 async def get_statuses(gateway, *tokens):
     async def get_status(token):
         try:
-            await gateway.access.authorize_request(f"Bearer {token}", Access.READ)
+            await gateway.access.authorize_request(f"Bearer {token}")
         except HttpError as error:
             return error.reply.status_code
         return 200
@@ -170,10 +171,10 @@ async def test_gateway_whose_clock_stopped_during_a_revocation_returns_nothing(c
 async def test_overlap_is_timed_only_by_a_confirmed_clock(cluster):
     async with run_access_control(cluster, "first") as gateway:
         await gateway.access.rotate_token("read", new := generate_tokens().read, overlap_seconds=600)
-        authorize_request = partial(gateway.access.authorize_request, required=Access.READ, needs_new_evidence=True)
-        assert await authorize_request(f"Bearer {cluster.tokens.read}") == Access.READ
+        authorize_request = partial(gateway.access.authorize_request, needs_new_evidence=True)
+        assert await authorize_request(f"Bearer {cluster.tokens.read}") == SCOPE_PRINCIPALS["read"]
         with patch.object(CLUSTER_CLOCK, "confirm_time", side_effect=EtcdUnavailableError):
-            assert await authorize_request(f"Bearer {new}") == Access.READ
+            assert await authorize_request(f"Bearer {new}") == SCOPE_PRINCIPALS["read"]
             for request in (
                 authorize_request(f"Bearer {cluster.tokens.read}"),
                 gateway.access.rotate_token("read", new, 60),

@@ -27,6 +27,7 @@ LATEST = "latest"  # Accepted in place of a forecast time.
 DEFAULT_OVERLAP_SECONDS = 86400.0
 
 TokenScope = Literal["read", "submit", "admin"]
+TokenValue = Annotated[str, Meta(pattern=r"^[A-Za-z0-9._~+/=-]{32,256}$(?!\n)")]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e10)]
 
 
@@ -99,7 +100,7 @@ class PolicyUpdate(Struct, frozen=True, forbid_unknown_fields=True):
 class TokenUpdate(Struct, frozen=True, forbid_unknown_fields=True):
     """The client chooses the token, so that the request can be repeated."""
 
-    token: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._~+/=-]{32,256}$(?!\n)")]
+    token: TokenValue
     overlap_seconds: Annotated[float, Meta(ge=0, le=1e10)] = DEFAULT_OVERLAP_SECONDS
 
 
@@ -145,6 +146,7 @@ class Case(StalenessFields, frozen=True):
     unserved_mw: Annotated[float, Meta(description="The load that the case's result sheds.")] = 0.0
     penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
     security: Security = None
+    submitted_by: Annotated[str | None, Meta(description="The token's name; null in an earlier release's case.")] = None
 
     def format_identity(self) -> str:
         """Return what distinguishes this case from one of the same ID in a later grid of the same name."""
@@ -281,6 +283,7 @@ class FeederSetpoints(FreshnessFields, frozen=True):
     shed_fraction: Annotated[float, Meta(description="The part of each consuming load that must be shed.")] = 0.0
     shed_mw: Annotated[float, Meta(description="At nominal voltage.")] = 0.0
     shedding_cause: str | None = None
+    case_id: str | None = None
 
 
 class NodeVoltage(Struct, frozen=True):

@@ -41,9 +41,17 @@ def back_up_cluster(backup_directory: Path, data_directory: Path, as_json: bool)
 @click.option(
     "--grid", "grid_names", metavar="NAME", multiple=True, help="A grid to restore; repeatable.  [default: all]"
 )
+@click.option(
+    "--keep-tokens", "keeps_tokens", is_flag=True, help="Restore the named tokens. None may have been revoked since."
+)
 @json_option
 def restore_cluster(
-    backup_directory: Path, data_directory: Path, number: int | None, grid_names: tuple[str, ...], as_json: bool
+    backup_directory: Path,
+    data_directory: Path,
+    number: int | None,
+    grid_names: tuple[str, ...],
+    keeps_tokens: bool,
+    as_json: bool,
 ) -> None:
     """Restore the grids of a backup into a running cluster that has none of them.
 
@@ -55,7 +63,9 @@ def restore_cluster(
 
     async def restore_grids(context: "ClusterContext", report_progress: "ReportProgress") -> "BackupReport":
         await synchronize_config(context)
-        return await restore_backup(context, BackupDirectory(backup_directory), number, report_progress, grid_names)
+        return await restore_backup(
+            context, BackupDirectory(backup_directory), number, report_progress, grid_names, keeps_tokens
+        )
 
     _run_copy(data_directory, restore_grids, as_json)
 
@@ -96,6 +106,9 @@ def _run_copy(
         for scope in report.revoked_token_scopes:
             message = f"the {scope} token in use had been rotated, and stays revoked"
             click.echo(f"warning: {message}; `tdopf cluster status --json` prints the new one", err=True)
+        if report.omitted_token_count:
+            message = f"{report.omitted_token_count} named tokens of the backup were not restored"
+            click.echo(f"warning: {message}; create them again with `tdopf token create`", err=True)
     if omissions := list(_describe_omissions(report)):
         raise CommandError("\n".join([*omissions, "everything else was copied"]))
 

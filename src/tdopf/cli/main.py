@@ -23,7 +23,8 @@ COMMAND_SECTIONS = {
     "Running a cluster": {
         "cluster": ("cluster:command", "Start, inspect and stop a cluster on this machine."),
         "node": ("node:command", "Run this host's nodes of a multi-host cluster."),
-        "token": ("tokens:command", "Rotate the access tokens."),
+        "token": ("tokens:command", "Create, list, revoke and rotate access tokens."),
+        "changes": ("tokens:list_changes", "List who changed grids, policies and tokens."),
         "health": ("monitoring:show_health", "Show node health and replication."),
     },
     "Using a cluster": {
@@ -35,7 +36,7 @@ COMMAND_SECTIONS = {
         "cases": ("cases:list_cases", "List the cases of a grid."),
         "latest": ("results:show_latest", "Show or download the latest result."),
         "result": ("results:show_result", "Show or download the result of one case."),
-        "feeder": ("results:show_feeder", "Show the setpoints of one feeder."),
+        "feeder": ("feeders:show_feeder", "Show the setpoints of one feeder."),
         "limits": ("results:show_binding_limits", "List the limits that bind in a result."),
         "table": ("results:show_table", "List the rows of any table of a result, such as its shed load."),
         "series": ("results:show_series", "List one element's values over a range of times."),

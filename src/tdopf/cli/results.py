@@ -10,12 +10,12 @@ from tdopf.cli.connection import pass_client
 from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
 from tdopf.cli.summaries import describe_staleness, print_freshness, print_json_with_freshness, print_summary
-from tdopf.cli.terminal import print_fields, print_table, show_progress
+from tdopf.cli.terminal import print_table, show_progress
 from tdopf.model.result_tables import TABLES_BY_NAME
 
 if TYPE_CHECKING:
     from tdopf.api.result import Result
-    from tdopf.api.types import BindingLimit, FeederSetpoints, LatestSummary
+    from tdopf.api.types import BindingLimit, LatestSummary
     from tdopf.client import Client
 
 _FOLLOW_WARNING_SECONDS = 30.0  # An outage that lasts longer is reported.
@@ -79,25 +79,6 @@ def show_result(client: "Client", grid: str, time: str, output_directory: Path |
         print_json_with_freshness(result.summary, result.freshness)
     else:
         print_summary(result.summary, stale=describe_staleness(result.freshness), files=output_directory)
-
-
-@click.command("feeder")
-@click.argument("grid")
-@click.argument("feeder")
-@time_option
-@click.option("--voltages", is_flag=True, help="Show the node voltages instead of the setpoints.")
-@pass_client
-def show_feeder(client: "Client", grid: str, feeder: str, time: str, voltages: bool, as_json: bool) -> None:
-    """Show the setpoints of one FEEDER, without downloading the whole result."""
-    result = client.get_result(grid, time)
-    if as_json:
-        print_json(result.get_voltage_profile(feeder) if voltages else result.get_feeder_setpoints(feeder))
-    elif voltages:
-        rows = [[node.node, node.depth, node.vm_pu, node.va_deg] for node in result.get_voltage_profile(feeder).nodes]
-        print_freshness(result.freshness)
-        print_table(["Node", "Depth", "Voltage (pu)", "Angle (deg)"], rows)
-    else:
-        _print_setpoints(result.get_feeder_setpoints(feeder), result)
 
 
 @click.command("limits")
@@ -175,27 +156,6 @@ def _download_result(result: "Result", output_directory: Path) -> None:
         result.download_files(output_directory, report_progress=report_progress)
     for name in result.info.expired_files:
         click.echo(f"Warning: {name} is past its retention period and was not downloaded", err=True)
-
-
-def _print_setpoints(setpoints: "FeederSetpoints", result: "Result") -> None:
-    print_fields(
-        {
-            "Feeder": setpoints.feeder,
-            "Case": result.case.case_id,
-            "Stale": describe_staleness(result.freshness),
-            "Bus": f"{setpoints.bus} at {setpoints.vm_pu:.5f} pu",
-            "Draw": f"{setpoints.p_mw:.4f} MW, {setpoints.q_mvar:.4f} Mvar",
-            "Shed load": setpoints.shedding_cause
-            and f"{setpoints.shed_fraction:.2%} of every load, {setpoints.shed_mw:.4f} MW ({setpoints.shedding_cause})",
-        }
-    )
-    if setpoints.ders:
-        click.echo()
-        rows = [[der.element, der.p_kw, der.q_kvar, der.price_per_mwh, der.price_per_mvarh] for der in setpoints.ders]
-        print_table(["DER", "P (kW)", "Q (kvar)", "Price ($/MWh)", "Reactive ($/Mvarh)"], rows)
-    if setpoints.devices:
-        click.echo()
-        print_table(["Device", "Setting"], [[device.element, device.setting] for device in setpoints.devices])
 
 
 @click.command("series")

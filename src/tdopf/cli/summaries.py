@@ -88,6 +88,7 @@ def print_case(case: "Case") -> None:
             "Grid": case.grid,
             "Case": case.case_id,
             "Replay of": case.replay_of,
+            "Submitted by": case.submitted_by,
             "Status": case.status,
             "Stale": describe_staleness(get_freshness(case)),
             "Reason": case.reason,

@@ -1,23 +1,25 @@
-"""Bearer tokens and the requests that each one permits."""
+"""Whose a bearer token is, on evidence that it is not revoked. ``permissions`` decides what it permits."""
 
 import asyncio
 import hmac
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
-from enum import IntEnum
+from functools import partial
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checksums import has_valid_checksum
 from tdopf.cluster.catalog.evidence import (
+    NAMED_SCOPE,
     advance_counter,
     format_token_counter,
     get_token_generations,
     read_current_marks,
     read_min_token_generations,
 )
+from tdopf.cluster.catalog.named_tokens import NamedToken, add_tokens, revoke_names
 from tdopf.cluster.catalog.tokens import (
     Rotations,
     compute_token_digest,
@@ -42,6 +44,8 @@ from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 from tdopf.filesystem.durability import write_durably
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
+from tdopf.service.named_tokens import NamedTokenCopy
+from tdopf.service.permissions import SCOPE_PRINCIPALS, Principal
 
 _REFRESH_INTERVAL_SECONDS = 0.5
 # A gateway checks no token against rotations that it last confirmed longer ago than this.
@@ -51,15 +55,6 @@ _MAX_BATCH_DELAY_SECONDS = 0.25
 
 # ``authorize_request`` for the request that the current task serves.
 REAUTHORIZE: ContextVar[Callable[..., Awaitable[object]]] = ContextVar("reauthorize")
-
-
-class Access(IntEnum):
-    """Each level includes the lower ones."""
-
-    PUBLIC = 0
-    READ = 1
-    SUBMIT = 2
-    ADMIN = 3
 
 
 async def reauthorize_request(*, needs_new_evidence: bool = False, has_new_evidence: bool = False) -> None:
@@ -87,6 +82,7 @@ class AccessControl:
         self._copy_lock = asyncio.Lock()
         self._stored = self._copy
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
+        self.named_tokens = NamedTokenCopy(context)
         self._confirmed_at = -math.inf  # The monotonic time at which the newest successful confirmation began.
         self._refreshed_at = -math.inf  # The monotonic time of the newest answer from etcd.
         self._read_revision = 0  # Of the newest answer from etcd.
@@ -113,9 +109,9 @@ class AccessControl:
         await self._refreshes.read(None)
 
     async def authorize_request(
-        self, authorization: str, required: Access, *, needs_new_evidence: bool = False, has_new_evidence: bool = False
-    ) -> Access:
-        """Return the level of the token in the ``authorization`` header, if it is at least ``required``.
+        self, authorization: str, *, needs_new_evidence: bool = False, has_new_evidence: bool = False
+    ) -> Principal:
+        """Return the holder of the token in the ``authorization`` header.
 
         Only ``needs_new_evidence`` is independent of the monotonic clock, which stops while a host is suspended.
         With ``has_new_evidence``, the caller has gathered it through ``confirm_rotations``.
@@ -133,29 +129,29 @@ class AccessControl:
             )
         if self._is_replacement_pending or self._is_behind_counter(token):
             await self._require_current_rotation(token)
-        if not self._find_level(token):
+        if not self._find_principal(token):
             try:  # Another gateway may have just accepted the token.
                 await self.refresh_rotations()
             except UNAVAILABLE_ERRORS as error:
-                if not any(compute_token_digest(token) in each.known_digests for each in self._rotations.values()):
+                if not self._is_known_digest(compute_token_digest(token)):
                     message = "this gateway cannot check a token that it does not know until it reaches etcd"
                     raise HttpError(503, message) from error
-        if (needs_new_evidence or not self._find_level(token)) and self._has_overlap(token):
+        if (needs_new_evidence or not self._find_principal(token)) and self._has_overlap(token):
             await self._time_confirmations.read(None)
-        if not (level := self._find_level(token)):
+        if self.named_tokens.find_principal(token):
+            await self._require_current_named_tokens()
+        if not (principal := self._find_principal(token)):
             raise HttpError(401, "the token is not valid for this cluster")
-        if level < required:
-            raise HttpError(
-                403, f"this request needs the {required.name.lower()} token, not the {level.name.lower()} token"
-            )
-        return level
+        return principal
 
     async def confirm_rotations(self) -> int:
         """Gather new evidence. Return an etcd revision up to which every rotation is known; 0 without evidence."""
         return self._read_revision if await self._confirmations.read(None) else 0
 
-    def require_unchanged_tokens(self) -> list[Compare]:
-        """Return the conditions that etcd has no rotation that this gateway does not know."""
+    def require_unchanged_tokens(self, principal: Principal) -> list[Compare]:
+        """Return the conditions that etcd has no revocation of ``principal`` that this gateway does not know."""
+        if principal.is_named:
+            return [self.named_tokens.require_unchanged_tokens()]
         return [Compare.mod_revision(keys.TOKENS + each, self._mod_revisions.get(each, 0)) for each in self._rotations]
 
     async def rotate_token(self, scope: str, token: str, overlap_seconds: float) -> None:
@@ -163,8 +159,10 @@ class AccessControl:
         now = await CLUSTER_CLOCK.confirm_time() if overlap_seconds else 0.0
         while True:
             await self.refresh_rotations()
-            if self._find_level(token) not in (Access.PUBLIC, Access[scope.upper()]):
+            if self._find_scope(token) not in (None, scope):
                 raise HttpError(409, f"the new {scope} token is already the token of another scope")
+            if self.named_tokens.record.has_digest(compute_token_digest(token)):
+                raise HttpError(409, f"the new {scope} token is, or was, a named token")
             counter = self._marked_generations.get(scope, 0)
             rotation = rotate_token(self._rotations[scope], token, overlap_seconds, now, counter)
             try:
@@ -178,6 +176,24 @@ class AccessControl:
         await self._write_copy()
         await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
         await asyncio.sleep(max(_PROPAGATION_SECONDS - overlap_seconds, 0.0))
+
+    async def list_named_tokens(self) -> list[NamedToken]:
+        await self.refresh_rotations()
+        await self._require_current_named_tokens()
+        return list(self.named_tokens.record.tokens.values())
+
+    async def add_named_tokens(self, tokens: Mapping[str, NamedToken]) -> None:
+        """``tokens`` are by digest. Every gateway accepts them at once, because it looks an unknown token up."""
+        await self.refresh_rotations()
+        for rotation in self._rotations.values():
+            for digest in rotation.known_digests & tokens.keys():
+                raise HttpError(409, f"the value of token {tokens[digest].name!r} is, or was, a token of the cluster")
+        await self.named_tokens.update_record(partial(add_tokens, new_tokens=tokens))
+
+    async def revoke_named_tokens(self, names: Collection[str]) -> None:
+        """Return once no gateway can accept any of them."""
+        await self.named_tokens.update_record(partial(revoke_names, names=names))
+        await asyncio.sleep(_PROPAGATION_SECONDS)
 
     async def store_missing_rotations(self) -> None:
         """Give etcd a first token, an edit of the file or a rotation that it has lost."""
@@ -198,17 +214,25 @@ class AccessControl:
 
     def _is_behind_counter(self, token: str) -> bool:
         """Return whether ``token`` is valid by a rotation whose successor the storage nodes record."""
-        scope = self._find_level(token).name.lower()
-        return scope in self._rotations and self._rotations[scope].generation < self._marked_generations.get(scope, 0)
+        scope = self._find_scope(token)
+        return scope is not None and self._rotations[scope].generation < self._marked_generations.get(scope, 0)
 
     async def _require_current_rotation(self, token: str) -> None:
         await self.refresh_rotations()
         if self._is_replacement_pending or self._is_behind_counter(token):
             raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
 
+    async def _require_current_named_tokens(self) -> None:
+        """A counter follows its commit, so a later read of etcd is below it only after a loss."""
+        if self.named_tokens.record.generation < (min_generation := self.named_tokens.min_generation):
+            await self.refresh_rotations()
+            if self.named_tokens.record.generation < min_generation:
+                raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
+
     async def _refresh_counters(self, timeout: float) -> None:
         if (generations := await read_min_token_generations(self._context.blobs, timeout)) is not None:
             self._marked_generations = generations
+            self.named_tokens.observe_counter(generations.get(NAMED_SCOPE, 0))
 
     async def _check_for_lost_rotations(self, is_new_etcd: bool) -> None:
         """Ask the other hosts after an outage, because this one may have been unreachable during a ``resume``."""
@@ -227,11 +251,13 @@ class AccessControl:
         started_at, gets = time.monotonic(), [Get(keys.TOKENS + scope) for scope in self._rotations]
         if self._has_replacement_record():
             raise EtcdUnavailableError(TOKEN_REPLACEMENT_PROBLEM)
+        gets.append(Get(keys.NAMED_TOKEN_GENERATION))
         result = await self._etcd.transact([], gets, traffic_class=TrafficClass.READ_BATCH)
-        items = [item for items in result.reads for item in items]
+        items = [item for items in result.reads[:-1] for item in items]
         is_new_etcd = not self._has_read_etcd or len(items) < len(self._etcd_rotations)
         if is_new_etcd or time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS:
             await self._check_for_lost_rotations(is_new_etcd)
+        await self.named_tokens.follow_etcd(next(iter(result.reads[-1]), None))
         self._etcd_rotations = decode_rotations(items)
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
@@ -265,6 +291,7 @@ class AccessControl:
                 self._adopt_rotations(rotations)
         if not all(map(is_current, self._rotations)):
             raise StorageUnavailableError("no reachable etcd member has the newest token rotations")
+        await self.named_tokens.follow_replicas(generations.get(NAMED_SCOPE))
         self._confirmed_at = max(self._confirmed_at, started_at)
 
     async def _store_rotations_periodically(self) -> None:
@@ -283,6 +310,7 @@ class AccessControl:
             if rotation.generation > self._marked_generations.get(scope, -1):
                 await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
                 self._marked_generations[scope] = rotation.generation
+        await self.named_tokens.store_missing_state(self._marked_generations.get(NAMED_SCOPE, 0))
 
     async def _write_copy(self) -> None:
         """An outdated copy, as after a failure here, only delays a start without a quorum."""
@@ -309,16 +337,25 @@ class AccessControl:
             each.expiry_times and compute_token_digest(token) in each.expiry_times for each in self._rotations.values()
         )
 
-    def _find_level(self, token: str) -> Access:
+    def _is_known_digest(self, digest: str) -> bool:
+        is_named = self.named_tokens.record.has_digest(digest)
+        return is_named or any(digest in each.known_digests for each in self._rotations.values())
+
+    def _find_principal(self, token: str) -> Principal | None:
+        return (
+            SCOPE_PRINCIPALS[scope] if (scope := self._find_scope(token)) else self.named_tokens.find_principal(token)
+        )
+
+    def _find_scope(self, token: str) -> str | None:
         presented = token.encode(errors="surrogateescape")
-        for level in (Access.ADMIN, Access.SUBMIT, Access.READ):
-            rotation = self._rotations[level.name.lower()]
+        for scope in ("admin", "submit", "read"):
+            rotation = self._rotations[scope]
             if presented and hmac.compare_digest(presented, rotation.token.encode()):
-                return level
+                return scope
             expiry_time = rotation.expiry_times and rotation.expiry_times.get(compute_token_digest(token))
             if expiry_time and CLUSTER_CLOCK.get_time() < expiry_time:
-                return level
-        return Access.PUBLIC
+                return scope
+        return None
 
 
 async def _confirm_time(_: list[None]) -> list[float]:

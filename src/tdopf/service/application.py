@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 import time
+import uuid
 from collections.abc import Awaitable, Callable
 from functools import cache, partial
 from pathlib import Path
@@ -12,13 +13,14 @@ from typing import Any
 from aiohttp import web
 
 from tdopf.api.freshness import add_freshness
-from tdopf.api.types import EXPECTED_CASE_HEADER, JSON_MEDIA_TYPE
+from tdopf.api.types import EXPECTED_CASE_HEADER, JSON_MEDIA_TYPE, ErrorReply
+from tdopf.cluster.catalog.changes import ChangeRecord, format_change_id
 from tdopf.cluster.catalog.errors import CatalogError, NotFoundError
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.cluster.etcd.client import fence_writes
 from tdopf.cluster.etcd.messages import Compare
-from tdopf.service.access import REAUTHORIZE, Access, reauthorize_request
-from tdopf.service.admission import REQUEST_ACCESS
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.service.access import REAUTHORIZE, reauthorize_request
 from tdopf.service.errors import HttpError, describe_error
 from tdopf.service.handlers import (
     batches,
@@ -36,6 +38,7 @@ from tdopf.service.handlers import (
 )
 from tdopf.service.latest import get_latest_revision, get_request_freshness, resolve_latest
 from tdopf.service.openapi import build_openapi_document
+from tdopf.service.permissions import ANONYMOUS, PRINCIPAL, Access
 from tdopf.service.preconditions import get_if_match, list_conflict_keys
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -107,29 +110,30 @@ class _Dispatcher:
     async def serve_request(self, route: Route, request: web.Request) -> web.StreamResponse:
         started_at = time.monotonic()
         is_read = route.method == "GET"
-        level = Access.PUBLIC
+        principal = ANONYMOUS
         try:
             if route.access:
                 authorization = request.headers.get("Authorization", "")
-                REAUTHORIZE.set(partial(self._gateway.access.authorize_request, authorization, route.access))
-                level = await self._gateway.access.authorize_request(authorization, route.access)
-            REQUEST_ACCESS.set(level)
+                REAUTHORIZE.set(partial(self._gateway.access.authorize_request, authorization))
+                principal = await self._gateway.access.authorize_request(authorization)
+                route.check_permission(principal, request.match_info)
+            PRINCIPAL.set(principal)
             EXPECTED_CASE.set(request.headers.get(EXPECTED_CASE_HEADER, ""))
             grid = request.match_info.get("grid", "")
             if grid and route.handler not in (grids.add_grid, grids.get_grid_etag) and not _GRID_NAME.fullmatch(grid):
                 raise NotFoundError(f"no grid is named {grid!r}")
             with enter_work_class(self._classify_request(route, grid)):
-                await self._gateway.admission.admit_request(level, grid, is_read=is_read)
+                await self._gateway.admission.admit_request(principal.name, grid, is_read=is_read)
                 response = await (self._serve_read(route, request) if is_read else self._serve_write(route, request))
         except Exception as error:
-            response = _create_error_response(error)
+            response = _create_error_response(error, hides_cluster=bool(principal.grids))
         if response.status in (401, 403, 429):  # Sending a refusal takes time too, and its client may repeat at once.
             await self._gateway.admission.scheduler.wait_for_turn("refusals")
         duration = time.monotonic() - started_at
         self._gateway.metrics.record_request(route.handler.__name__, response.status, duration)
-        if level and not is_read and response.status != 429:
+        if principal.name and not is_read and response.status not in (403, 429):
             fields = {"method": route.method, "path": request.path, "status": response.status, "seconds": duration}
-            logger.info("request", extra=fields | {"token": level.name.lower(), "peer": request.remote})
+            logger.info("request", extra=fields | {"token": principal.name, "peer": request.remote})
         return response
 
     def _classify_request(self, route: Route, grid: str) -> WorkClass:
@@ -161,7 +165,9 @@ class _Dispatcher:
         gateway, request_id = self._gateway, requests.parse_request_id(request)
         arguments, is_admin = await route.parse_arguments(request), route.access is Access.ADMIN
         conflict_keys = list_conflict_keys(request, arguments, is_admin=is_admin)
-        fence = WriteFence(gateway.access, request_id, conflict_keys, get_if_match(request))
+        fence = WriteFence(
+            gateway.access, request_id, conflict_keys, get_if_match(request), _describe_change(route, arguments)
+        )
         if conflict_keys:  # A cancellation is right however late it is.
             await fence.check_request(gateway.context.etcd)
             if request.transport is None:
@@ -171,6 +177,7 @@ class _Dispatcher:
             """An upload records itself before its last event. Only an administrator adds keys for an unknown name."""
             is_overwrite = (is_admin or route.method == "DELETE") and not route.request_media_types
             if conflict_keys and is_overwrite and not fence.has_written:
+                fence.change = None
                 grid_key = None if is_admin else conflict_keys.record
                 conditions = [Compare.create_revision(grid_key, 0, "GREATER")] if grid_key else []
                 await record_write(gateway.context.etcd, conditions)
@@ -204,8 +211,20 @@ class _Dispatcher:
             arguments["wait"] = max(end_time - time.monotonic(), 0.0)
 
 
-def _create_error_response(error: Exception) -> web.Response:
+def _describe_change(route: Route, arguments: dict[str, Any]) -> ChangeRecord | None:
+    if not route.is_change:
+        return None
+    details = [str(arguments[each.name]) for each in route.parameters if each.is_in_path and each.name != "grid"]
+    details += [route.describe_body(arguments["body"])] if route.describe_body else []
+    now = CLUSTER_CLOCK.get_time()
+    change_id, action = format_change_id(now, uuid.uuid4().hex[:8]), route.handler.__name__
+    return ChangeRecord(change_id, now, PRINCIPAL.get().name, action, arguments.get("grid"), " ".join(details))
+
+
+def _create_error_response(error: Exception, *, hides_cluster: bool = False) -> web.Response:
     reply = describe_error(error)
+    if hides_cluster and reply.status_code == 503:  # The cause can name hosts, and the records of other grids.
+        reply = ErrorReply(503, "this gateway cannot serve the request now; repeat it on another gateway")
     response = create_json_response(reply, reply.status_code)
     response.headers.update(_ERROR_HEADERS.get(reply.status_code, {}))
     if isinstance(error, web.HTTPMethodNotAllowed):

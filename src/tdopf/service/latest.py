@@ -6,6 +6,7 @@ from aiohttp import web
 
 from tdopf.api.freshness import Freshness
 from tdopf.cluster.catalog.catalog import Catalog, Latest
+from tdopf.service.permissions import PRINCIPAL
 
 # None unless one of the current request's ``Route.case_parameter_names`` is ``latest``.
 RESOLVED_LATEST: ContextVar[Latest | None] = ContextVar("resolved_latest", default=None)
@@ -22,10 +23,16 @@ async def resolve_latest(catalog: Catalog, request: web.Request, grid: str) -> L
 
 def record_freshness(request: web.Request, latest: Latest) -> Freshness:
     """Make every response to ``request`` state the time and staleness of ``latest``."""
-    case, reason = latest.case, latest.stale_reason
+    case, reason = latest.case, get_visible_stale_reason(latest)
     request[_FRESHNESS_KEY] = freshness = Freshness(case.forecast_time, case.revision, reason is not None, reason)
     request[_REVISION_KEY] = latest.revision
     return freshness
+
+
+def get_visible_stale_reason(latest: Latest) -> str | None:
+    """The reason for a failure, which follows the colon, can name any element of the grid."""
+    reason = latest.stale_reason
+    return reason.partition(": ")[0] if reason and PRINCIPAL.get().feeders else reason
 
 
 def get_request_freshness(request: web.Request) -> Freshness | None:

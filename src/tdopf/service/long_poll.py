@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -10,10 +11,9 @@ from aiohttp import web
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.service.access import Access
-from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.latest import RESOLVED_LATEST
 from tdopf.service.limits import Quota
+from tdopf.service.permissions import PRINCIPAL
 from tdopf.service.scheduler import RequestScheduler
 
 T = TypeVar("T")
@@ -27,7 +27,7 @@ class LongPolls:
     def __init__(self, catalog: Catalog, scheduler: RequestScheduler, max_long_polls: int) -> None:
         self._catalog = catalog
         self._scheduler = scheduler
-        self._quotas = {level: Quota("max_long_polls", max_long_polls) for level in Access}
+        self._quotas: dict[str, Quota] = defaultdict(lambda: Quota("max_long_polls", max_long_polls))  # By token name.
         self._waiters: dict[tuple[str, str], _Waiters] = {}
         self._rechecks = BackgroundTasks()
 
@@ -47,8 +47,8 @@ class LongPolls:
         """
         if not timeout_seconds:
             return await read_value()
-        expiry, level = time.monotonic() + timeout_seconds, REQUEST_ACCESS.get()
-        self._quotas[level].check_available()
+        expiry, token_name = time.monotonic() + timeout_seconds, PRINCIPAL.get().name
+        self._quotas[token_name].check_available()
         latest = RESOLVED_LATEST.get()
         path = f"{request.path} {latest.case.accepted_at}" if latest else request.path
         while True:
@@ -58,7 +58,7 @@ class LongPolls:
                 return value
             if change_count != self._catalog.get_change_count(grid):
                 continue
-            with self._quotas[level].reserve():
+            with self._quotas[token_name].reserve():
                 waiters = self._get_waiters(grid, path, read_value)
                 waiter = asyncio.get_running_loop().create_future()
                 waiters[waiter] = lambda value: is_expected(value) or request.transport is None
@@ -66,7 +66,7 @@ class LongPolls:
                     await asyncio.wait([waiter], timeout=expiry - time.monotonic())
                 finally:
                     del waiters[waiter]
-                await self._scheduler.wait_for_turn(("long polls", level))
+                await self._scheduler.wait_for_turn(("long polls", token_name))
             if waiter.done() and waiter.result() is not None:
                 return waiter.result()
 

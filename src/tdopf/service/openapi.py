@@ -11,7 +11,7 @@ from aiohttp import web
 
 from tdopf.api import freshness
 from tdopf.api.types import JSON_MEDIA_TYPE, ErrorReply
-from tdopf.service.access import Access
+from tdopf.service.permissions import Access, Reach
 from tdopf.service.routing import Parameter, Route
 
 Document = dict[str, Any]
@@ -32,6 +32,11 @@ _STATUS_DESCRIPTIONS = {
     428: "The header If-Match is required.",
     429: "A rate or concurrency limit is reached.",
     503: "This gateway cannot reach a majority of etcd members or storage nodes. Try another gateway.",
+}
+_REACH_DESCRIPTIONS = {
+    Reach.CLUSTER: "is not limited to grids",
+    Reach.GRID: "is not limited to feeders",
+    Reach.FEEDER: "may be limited to feeders",
 }
 _IF_MATCH_PARAMETER = {
     "name": "If-Match",
@@ -69,7 +74,7 @@ def build_openapi_document(routes: Iterable[Route]) -> Document:
 
 def _describe_operation(route: Route, schemas: Document) -> Document:
     summary, _, details = (inspect.getdoc(route.handler) or "").partition("\n\n")
-    requirement = f"Needs the {route.access.name.lower()} token or a higher one." if route.access else "Needs no token."
+    requirement = _describe_requirement(route)
     success = _describe_content(route.response_type or route.annotations["return"], route.response_media_types, schemas)
     error = _describe_content(ErrorReply, (), schemas)
     contents = {route.status: success} | {status: error if status >= 400 else {} for status in _list_statuses(route)}
@@ -95,12 +100,19 @@ def _describe_operation(route: Route, schemas: Document) -> Document:
     return operation
 
 
+def _describe_requirement(route: Route) -> str:
+    if not route.access:
+        return "Needs no token."
+    return (
+        f"Needs the {route.access.name.lower()} token or a higher one, or a named token with the action "
+        f"{' or '.join(route.required_actions)}, which {_REACH_DESCRIPTIONS[route.effective_reach]}."
+    )
+
+
 def _list_statuses(route: Route) -> list[int]:
     statuses = set(route.other_statuses)
     if route.access >= Access.READ:
-        statuses |= {401, 429, 503}
-    if route.access > Access.READ:
-        statuses.add(403)
+        statuses |= {401, 403, 429, 503}
     if route.is_conditional:
         statuses.add(412)
     if route.parameters:

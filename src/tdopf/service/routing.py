@@ -6,7 +6,7 @@ a value to encode as JSON, or a response of its own. The docstring is the operat
 """
 
 import inspect
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, TypeVar, get_type_hints
@@ -14,11 +14,12 @@ from typing import Any, TypeVar, get_type_hints
 import msgspec
 from aiohttp import web
 
+from tdopf.api.tokens import Action
 from tdopf.api.types import LATEST
 from tdopf.model.errors import InputError
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, PageStart
 from tdopf.service.limits import iterate_body
+from tdopf.service.permissions import Access, Principal, Reach, check_permission
 
 Handler = Callable[..., Awaitable[Any]]
 HandlerT = TypeVar("HandlerT", bound=Handler)
@@ -46,6 +47,28 @@ class Route:
     request_media_types: tuple[str, ...] = ()  # Of a body that the handler reads itself.
     response_media_types: tuple[str, ...] = ()  # Of a response that the handler builds itself.
     response_type: Any = None  # Of a JSON response that the handler builds itself.
+    actions: tuple[Action, ...] = ()  # A token needs one of these; by default, the action that ``access`` names.
+    reach: Reach | None = None
+    max_body_bytes: int = _MAX_JSON_BODY_BYTES  # Of a JSON body.
+    describe_body: Callable[[Any], str] | None = None  # For the log of changes, which must get no token.
+
+    @cached_property
+    def required_actions(self) -> tuple[str, ...]:
+        return self.actions or (self.access.name.lower(),)
+
+    @cached_property
+    def effective_reach(self) -> Reach:
+        return self.reach or (Reach.GRID if "{grid}" in self.path else Reach.CLUSTER)
+
+    @property
+    def is_change(self) -> bool:
+        """Whether the log of changes lists it. A case and a contribution name their submitter themselves."""
+        is_withdrawal = self.method == "DELETE" and self.effective_reach is not Reach.FEEDER
+        return is_withdrawal or (self.method != "GET" and self.access is Access.ADMIN)
+
+    def check_permission(self, principal: Principal, path_parameters: Mapping[str, str]) -> None:
+        grid, feeder = path_parameters.get("grid"), path_parameters.get("feeder")
+        check_permission(principal, self.access, self.required_actions, self.effective_reach, grid, feeder)
 
     @cached_property
     def annotations(self) -> dict[str, Any]:
@@ -68,7 +91,7 @@ class Route:
     @property
     def is_conditional(self) -> bool:
         """Whether it is a write that accepts ``If-Match``."""
-        return self.method != "GET" and any(each.name in ("grid", "scope") for each in self.parameters)
+        return self.method != "GET" and any(each in self.path for each in ("{grid}", "{scope}", "/named-tokens"))
 
     def names_latest(self, arguments: dict[str, Any]) -> bool:
         return any(arguments.get(name) == LATEST for name in self.case_parameter_names)
@@ -86,7 +109,7 @@ class Route:
             elif parameter.default is inspect.Parameter.empty:
                 raise InputError(f"parameter {parameter.name} is missing")
         if "body" in self.annotations:
-            body = b"".join([chunk async for chunk in iterate_body(request, "the limit of JSON", _MAX_JSON_BODY_BYTES)])
+            body = b"".join([chunk async for chunk in iterate_body(request, "the limit of JSON", self.max_body_bytes)])
             try:
                 arguments["body"] = msgspec.json.decode(body, type=self.annotations["body"])
             except (msgspec.DecodeError, UnicodeDecodeError) as error:

@@ -21,9 +21,10 @@ from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.forecast_time import format_case_id, parse_revision
-from tdopf.service.access import Access, AccessControl
-from tdopf.service.admission import REQUEST_ACCESS, AdmissionControl
+from tdopf.service.access import AccessControl
+from tdopf.service.admission import AdmissionControl
 from tdopf.service.derived_files import DerivedFileCache
+from tdopf.service.errors import HttpError
 from tdopf.service.health import HealthProbe
 from tdopf.service.import_process import StoredModel
 from tdopf.service.inputs import InputCache
@@ -31,6 +32,7 @@ from tdopf.service.latest import RESOLVED_LATEST
 from tdopf.service.limits import GatewaySettings, Quota
 from tdopf.service.long_poll import LongPolls
 from tdopf.service.metrics import RequestMetrics
+from tdopf.service.permissions import PRINCIPAL
 from tdopf.service.result_reader import ResultReader
 from tdopf.service.table_writer import BackgroundTableWriter
 from tdopf.service.views import describe_case
@@ -82,7 +84,9 @@ class Gateway:
         self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
         self.comparisons = Quota("concurrent comparisons", _MAX_COMPARISONS)
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
-        self._csv_downloads = {level: Quota("CSV downloads of the token", _MAX_PENDING_VIEWS) for level in Access}
+        self._csv_downloads: dict[str, Quota] = defaultdict(
+            partial(Quota, "CSV downloads of the token", _MAX_PENDING_VIEWS)
+        )
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
 
     @contextmanager
@@ -101,7 +105,7 @@ class Gateway:
 
         A download lasts as long as its client takes to read it, so each token has its own quota.
         """
-        with self._csv_downloads[REQUEST_ACCESS.get()].reserve():
+        with self._csv_downloads[PRINCIPAL.get().name].reserve():
             yield partial(asyncio.get_running_loop().run_in_executor, self._view_executor)
 
     def open_blob(self, ref: BlobRef) -> AbstractAsyncContextManager[bytes]:
@@ -114,6 +118,8 @@ class Gateway:
             latest = RESOLVED_LATEST.get()
             assert latest, "only Route.case_parameter_names accept latest"
             return latest.case
+        if PRINCIPAL.get().feeders and case_name.startswith(STUDY_ID_PREFIX):
+            raise HttpError(403, f"token {PRINCIPAL.get().name!r} is limited to feeders, and cannot read a study")
         return require_expected_case(await self._cases.find_case(grid, parse_case_id(case_name)))
 
     async def resolve_case_id(self, grid: str, case_name: str) -> str:

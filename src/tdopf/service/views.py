@@ -67,4 +67,5 @@ def describe_case(case: CaseRecord) -> Case:
         unserved_mw=case.unserved_mw,
         penalty_cost=case.penalty_cost,
         security=case.security,
+        submitted_by=case.submitted_by,
     )

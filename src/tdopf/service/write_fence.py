@@ -6,10 +6,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.changes import ChangeRecord, create_change_put
 from tdopf.cluster.etcd.client import EtcdClient, Transact
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, TransactionResult, WriteCancelledError
 from tdopf.service.access import AccessControl, reauthorize_request
 from tdopf.service.errors import HttpError
+from tdopf.service.permissions import PRINCIPAL
 from tdopf.service.preconditions import ConflictKeys, Items, index_items, read_conflict_items
 
 
@@ -26,6 +28,7 @@ class WriteFence:
     request_id: str | None
     conflict_keys: ConflictKeys | None
     if_match: str | None
+    change: ChangeRecord | None = None  # Is written with each of the request's transactions.
 
     def __post_init__(self) -> None:
         self.has_written = False
@@ -47,9 +50,10 @@ class WriteFence:
     ) -> TransactionResult:
         cancellations = [keys.CANCELLED_REQUESTS + self.request_id] if self.request_id else []
         puts = [Put(key, self._writer_id) for key in self.conflict_keys.written] if self.conflict_keys else []
+        puts += [create_change_put(self.change)] if self.change else []
         while True:
             await reauthorize_request()
-            token_conditions, revision = self.access.require_unchanged_tokens(), self._revision
+            token_conditions, revision = self.access.require_unchanged_tokens(PRINCIPAL.get()), self._revision
             conditions = [*token_conditions, *(Compare.create_revision(key, 0) for key in cancellations)]
             gets = [Get(condition.key) for condition in conditions]
             if self.conflict_keys and revision is not None:

@@ -11,10 +11,12 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.changes import read_all_changes
 from tdopf.cluster.catalog.errors import ConflictError, MetadataBehindError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
 from tdopf.cluster.catalog.grid_store import GridStore, decode_tombstone
 from tdopf.cluster.catalog.marks import check_against_mark
+from tdopf.cluster.catalog.named_tokens import read_current_named_tokens, revoke_digests
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.catalog.tokens import merge_revocations, read_revocations
@@ -118,8 +120,15 @@ async def create_backup(
             if errors and not snapshot.grids:
                 raise MetadataBehindError(f"nothing was backed up: {errors}")
             # A rebuilt cluster does not know the revocations of the earlier snapshots.
-            revocations = merge_revocations(directory.read_newest_revocations(), snapshot.token_revocations)
-            snapshot = replace(snapshot, token_revocations=revocations)
+            revocations, named_tokens = directory.read_newest_tokens()
+            snapshot = replace(
+                snapshot,
+                token_revocations=merge_revocations(revocations, snapshot.token_revocations),
+                named_tokens=revoke_digests(
+                    await read_current_named_tokens(majority_context), named_tokens.revoked_digests
+                ),
+                changes=await read_all_changes(majority_context.etcd),
+            )
             number = directory.add_snapshot(snapshot)
     if errors:
         raise MetadataBehindError(

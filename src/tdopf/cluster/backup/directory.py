@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from tdopf.cluster.backup.snapshot import Snapshot
+from tdopf.cluster.catalog.named_tokens import NamedTokens
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.filesystem.durability import TEMPORARY_SUFFIX, create_directory, sync_path, write_durably
@@ -75,12 +76,13 @@ class BackupDirectory:
             return number, snapshot
         raise InputError(errors[0] + ("; --snapshot selects another one" if len(numbers) > 1 else ""))
 
-    def read_newest_revocations(self) -> dict[str, float]:
-        """Return those of the newest intact snapshot, which include the earlier snapshots'."""
+    def read_newest_tokens(self) -> tuple[dict[str, float], NamedTokens]:
+        """Return the newest intact snapshot's revocations and named tokens, which include the earlier revocations."""
         for number in reversed(self.list_snapshot_numbers()):
             with suppress(InputError):
-                return self.read_snapshot(number)[1].token_revocations
-        return {}
+                _, snapshot = self.read_snapshot(number)
+                return snapshot.token_revocations, snapshot.named_tokens
+        return {}, NamedTokens()
 
     def read_blob(self, ref: BlobRef) -> bytes | None:
         """Return the blob's verified bytes, or None if each copy is missing, unreadable or damaged."""

@@ -22,6 +22,7 @@ class BackupReport(Struct, frozen=True):
     repaired_files: tuple[str, ...] = ()  # Damaged files that a backup has written again.
     damaged_files: tuple[str, ...] = ()  # Damaged or missing files that a restoration has omitted.
     revoked_token_scopes: tuple[str, ...] = ()  # The tokens of tokens.json that the backup's cluster had replaced.
+    omitted_token_count: int = 0  # The backup's named tokens that a restoration has not brought back.
 
 
 def create_report(number: int, snapshot: Snapshot, refs: Collection[BlobRef], copied_bytes: int) -> BackupReport:

@@ -10,6 +10,7 @@ import time
 import uuid
 from collections.abc import Collection, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec import json
 from msgspec.structs import replace
@@ -19,12 +20,14 @@ from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_rep
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveRoot, omit_lost_blobs
+from tdopf.cluster.catalog.changes import create_change_put
 from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.evidence import advance_counter
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
 from tdopf.cluster.catalog.marks import format_restoration_counter
+from tdopf.cluster.catalog.named_tokens import NamedTokens, read_named_tokens, recover_named_tokens, restore_tokens
 from tdopf.cluster.catalog.tokens import apply_revocations, merge_revocations
 from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored, record_clock_gaps
 from tdopf.cluster.etcd.client import EtcdClient
@@ -86,10 +89,12 @@ async def restore_backup(
     number: int | None,
     report_progress: ReportProgress,
     grid_names: Collection[str] = (),
+    keeps_tokens: bool = False,
 ) -> BackupReport:
     """Restore ``grid_names``, by default all grids, of the snapshot ``number``, by default the newest.
 
     Every blob is verified against its digest. One without an intact file is omitted, and named in the report.
+    The named tokens return only with ``keeps_tokens``, because a backup cannot know of a later revocation.
     """
     is_default, (number, snapshot) = number is None, directory.read_snapshot(number)
     if is_default and not snapshot.grids:
@@ -131,7 +136,10 @@ async def restore_backup(
         for unused in unused_ids:
             if unused.skips_lost_grid:
                 await advance_counter(context.blobs, format_restoration_counter(unused.id), 1)
-        revoked_scopes = await apply_revocations(context, _list_revocations(directory, number, snapshot))
+        revocations, named_tokens = _read_tokens(directory, number, snapshot)
+        revoked_scopes = await apply_revocations(context, revocations)
+        await recover_named_tokens(context, 0, partial(restore_tokens, saved=named_tokens, keeps_tokens=keeps_tokens))
+        current_tokens, _ = await read_named_tokens(etcd)
         refs = await list_blobs(snapshot.grids, read_blob)
         mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
@@ -145,6 +153,9 @@ async def restore_backup(
         )
         grids = tuple([await _drop_lost_archive_blobs(context.blobs, grid, damaged) for grid in grids])
         await context.blobs.wait_for_mirrors()
+        for offset in range(0, len(snapshot.changes), _KEYS_PER_TRANSACTION):
+            changes = snapshot.changes[offset : offset + _KEYS_PER_TRANSACTION]
+            await restoration.commit_step(list(map(create_change_put, changes)))
         await _write_grids(restoration, grids)
     finally:
         await cancel_tasks([renewal])
@@ -153,7 +164,13 @@ async def restore_backup(
     restored = replace(snapshot, grids=grids, lost_blobs=snapshot.lost_blobs & damaged)
     report = create_report(number, restored, refs - restored.lost_blobs, sum(ref.size for ref in refs - damaged))
     damaged_files = sorted(str(directory.get_blob_paths(ref)[0]) for ref in damaged - restored.lost_blobs)
-    return replace(report, damaged_files=tuple(damaged_files), revoked_token_scopes=revoked_scopes)
+    omitted_count = sum(not current_tokens.has_digest(digest) for digest in named_tokens.tokens)
+    return replace(
+        report,
+        damaged_files=tuple(damaged_files),
+        revoked_token_scopes=revoked_scopes,
+        omitted_token_count=omitted_count,
+    )
 
 
 def _refuse_empty_snapshot(directory: BackupDirectory, number: int) -> None:
@@ -165,11 +182,14 @@ def _refuse_empty_snapshot(directory: BackupDirectory, number: int) -> None:
             )
 
 
-def _list_revocations(directory: BackupDirectory, number: int, snapshot: Snapshot) -> dict[str, float]:
+def _read_tokens(directory: BackupDirectory, number: int, snapshot: Snapshot) -> tuple[dict[str, float], NamedTokens]:
     """Restoring an earlier snapshot does not undo the revocations that the newest one records."""
-    if number != directory.list_snapshot_numbers()[-1]:
-        return merge_revocations(snapshot.token_revocations, directory.read_newest_revocations())
-    return snapshot.token_revocations
+    if number == directory.list_snapshot_numbers()[-1]:
+        return snapshot.token_revocations, snapshot.named_tokens
+    revocations, newest = directory.read_newest_tokens()
+    # The newest snapshot may be of a new cluster before its restoration, which has none of the tokens.
+    named_tokens = restore_tokens(newest, snapshot.named_tokens, keeps_tokens=True)
+    return merge_revocations(snapshot.token_revocations, revocations), named_tokens
 
 
 def _select_grids(snapshot: Snapshot, number: int, names: Collection[str]) -> Snapshot:

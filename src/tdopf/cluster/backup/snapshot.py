@@ -1,8 +1,10 @@
 """The stored form of the catalog at one etcd revision, and the blobs that it needs."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from tdopf.cluster.catalog.changes import ChangeRecord
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
+from tdopf.cluster.catalog.named_tokens import NamedTokens
 from tdopf.cluster.catalog.references import ReadBlob, ReferenceWalker
 from tdopf.cluster.runtime.clock_history import ClockHistory
 from tdopf.cluster.storage.digest import BlobRef
@@ -16,6 +18,8 @@ class Snapshot(Struct, frozen=True, tag_field="format", tag="backup/1"):
     omitted_grids: dict[str, str] = {}  # By name: why the cluster refused to read the grid.
     token_revocations: dict[str, float] = {}  # The result of ``read_revocations``.
     clock_history: ClockHistory | None = None  # Of a cluster's only host. No majority has confirmed its times.
+    named_tokens: NamedTokens = field(default_factory=NamedTokens)  # With the earlier snapshots' revocations.
+    changes: tuple[ChangeRecord, ...] = ()
 
 
 async def list_blobs(

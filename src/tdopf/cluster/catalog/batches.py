@@ -89,7 +89,13 @@ class BatchStore:
         return sorted(batches, key=lambda batch: batch.created_at, reverse=True)
 
     async def accept_study(
-        self, grid: GridId, batch: BatchRecord, index: int, label: str, forecast: BlobRef
+        self,
+        grid: GridId,
+        batch: BatchRecord,
+        index: int,
+        label: str,
+        forecast: BlobRef,
+        submitted_by: str | None = None,
     ) -> CaseRecord:
         identity = (grid.name, format_batch_study_id(batch.batch_id, index), CaseKind.STUDY)
         content = (datetime.fromtimestamp(int(batch.created_at), UTC), forecast, batch.model)
@@ -97,7 +103,9 @@ class BatchStore:
         case = CaseRecord(
             *identity, *content, *timing, CaseStatus.QUEUED, table_version=self._get_table_version(), label=label
         )
-        return await self._queue.accept_study(grid, replace(case, nodes_expired=not batch.stores_nodes))
+        return await self._queue.accept_study(
+            grid, replace(case, nodes_expired=not batch.stores_nodes, submitted_by=submitted_by)
+        )
 
     async def count_statuses(self, grid: GridId, batch: BatchRecord) -> Counter[CaseStatus]:
         """Count the submitted studies, after ending those of a ``batch`` that is cancelled or past its deadline."""

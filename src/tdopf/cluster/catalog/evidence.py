@@ -14,6 +14,8 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import READ_VERIFIED_MARKS, StorageUnavailableError
 
+NAMED_SCOPE = "named"  # All named tokens share one generation.
+
 
 def format_token_counter(scope: str) -> str:
     """Return the name of the counter that holds the newest generation of a token scope."""
@@ -22,7 +24,7 @@ def format_token_counter(scope: str) -> str:
 
 def get_token_generations(marks: Mapping[str, Mark]) -> dict[str, int]:
     """Return the generation of each scope that has a counter in ``marks``."""
-    names = {scope: format_token_counter(scope) for scope in Tokens.__struct_fields__}
+    names = {scope: format_token_counter(scope) for scope in (*Tokens.__struct_fields__, NAMED_SCOPE)}
     return {scope: marks[name].incarnation for scope, name in names.items() if name in marks}
 
 

@@ -21,6 +21,9 @@ REIMPORTS = ROOT + "reimports/"  # {grid}: Reimport, under the lease of the gate
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
 TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation
+NAMED_TOKENS = ROOT + "named-tokens/record"  # NamedTokens
+NAMED_TOKEN_GENERATION = ROOT + "named-tokens/generation"  # That record's generation, which is written with it
+CHANGES = ROOT + "changes/"  # {change ID}: ChangeRecord
 CANCELLED_REQUESTS = ROOT + "cancelled-requests/"  # {request ID}: exists, under a lease, once it is cancelled
 # The ID of the request that wrote last; see service/preconditions.py.
 WRITES = ROOT + "writes/"  # grids/{grid}, routes/{route}/{grid} or tokens/{scope}
@@ -66,7 +69,7 @@ def format_case_key(grid: str, case_id: str) -> str:
 
 
 def format_forecast_key(grid: str, sequence_time: datetime) -> str:
-    return format_list_prefix(grid, studies=False) + _format_descending(sequence_time)
+    return format_list_prefix(grid, studies=False) + format_descending_time(sequence_time)
 
 
 def format_list_key(case: CaseRecord) -> str:
@@ -77,7 +80,7 @@ def format_list_key(case: CaseRecord) -> str:
 
 
 def format_study_list_key(grid: str, received_at: float, case_id: str) -> str:
-    order = _format_descending(datetime.fromtimestamp(received_at, UTC))
+    order = format_descending_time(datetime.fromtimestamp(received_at, UTC))
     return f"{format_list_prefix(grid, studies=True)}{order}/{case_id}"
 
 
@@ -89,5 +92,5 @@ def list_grid_ranges(grid: str) -> list[tuple[str, str]]:
     return [*((prefix, get_prefix_end(prefix)) for prefix in prefixes), (ARCHIVES + grid, f"{ARCHIVES}{grid}\0")]
 
 
-def _format_descending(time: datetime) -> str:
+def format_descending_time(time: datetime) -> str:
     return f"{(datetime.max.replace(tzinfo=UTC) - time) // timedelta(microseconds=1):018d}"

@@ -80,6 +80,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     security: SecurityStatus | None = None
     shedding_description: str | None = None  # What is shed, where and why.
     emergency_feeders: tuple[str, ...] = ()  # Of a published forecast. An older host may drop it.
+    submitted_by: str | None = None  # The name of the token. An older host may drop it.
 
     @property
     def sequence_time(self) -> datetime:

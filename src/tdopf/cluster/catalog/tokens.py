@@ -5,6 +5,7 @@ import hashlib
 import math
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
+from typing import TypeVar
 
 from msgspec import DecodeError, Raw, Struct, json
 from msgspec.structs import asdict, replace
@@ -23,6 +24,8 @@ from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
 from tdopf.filesystem.durability import write_durably
+
+T = TypeVar("T")
 
 _REPLICA_TIMEOUT_SECONDS = 3.0
 
@@ -47,25 +50,32 @@ def compute_token_digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="surrogateescape")).hexdigest()
 
 
-def _compute_next_generation(current: TokenRotation, now: float, counter: int = 0) -> int:
+def compute_next_generation(generation: int, now: float, counter: int = 0) -> int:
     """Return at least the time in milliseconds, which exceeds the generation of any rotation that etcd has lost.
 
     The storage nodes' ``counter`` also covers a lost generation that came from a clock that was ahead.
     """
-    return int(max(current.generation + 1, counter + 1, 1000 * now))
+    return int(max(generation + 1, counter + 1, 1000 * now))
+
+
+async def measure_generation_time(context: ClusterContext) -> float:
+    """Return the cluster's time for ``compute_next_generation``. In a command, ``CLUSTER_CLOCK`` is the local clock."""
+    bounds, _ = await measure_time_bounds(context)
+    return bounds.earliest if math.isfinite(bounds.earliest) else CLUSTER_CLOCK.get_time()
+
+
+def decode_token_record(item: KeyValue, record_type: type[T]) -> T:
+    """Raise ``EtcdUnavailableError`` for a damaged record, of which another member may have an intact copy."""
+    try:
+        if is_damaged(item):
+            raise DecodeError("its checksum is wrong")
+        return json.decode(item.value, type=record_type)
+    except (DecodeError, UnicodeDecodeError) as error:
+        raise EtcdUnavailableError(f"the record {item.key} in etcd is damaged: {error}") from error
 
 
 def decode_rotations(items: Iterable[KeyValue]) -> Rotations:
-    """Raise ``EtcdUnavailableError`` for a damaged record, of which another member may have an intact copy."""
-    rotations = {}
-    for item in items:
-        try:
-            if is_damaged(item):
-                raise DecodeError("its checksum is wrong")
-            rotations[item.key.removeprefix(keys.TOKENS)] = json.decode(item.value, type=TokenRotation)
-        except (DecodeError, UnicodeDecodeError) as error:
-            raise EtcdUnavailableError(f"the record {item.key} in etcd is damaged: {error}") from error
-    return rotations
+    return {item.key.removeprefix(keys.TOKENS): decode_token_record(item, TokenRotation) for item in items}
 
 
 def encode_rotation_file(rotations: Rotations) -> bytes:
@@ -96,7 +106,7 @@ def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation
             first_token = token or getattr(generate_tokens(), scope)
             rotation = TokenRotation(0, compute_token_digest(first_token), first_token)
         elif token and digest not in rotation.known_digests and not _is_damaged_token(token, rotation):
-            generation = _compute_next_generation(rotation, CLUSTER_CLOCK.get_time())
+            generation = compute_next_generation(rotation.generation, CLUSTER_CLOCK.get_time())
             rotation = TokenRotation(generation, digest, token, retired_digests=rotation.known_digests)
         resolved[scope] = rotation
     return resolved
@@ -133,13 +143,12 @@ def rotate_token(
     earlier.pop(compute_token_digest(token), None)
     expiry_times = {digest: min(time, now + overlap_seconds) for digest, time in earlier.items()}
     unexpired = {digest: time for digest, time in expiry_times.items() if time > now}
-    generation = _compute_next_generation(current, CLUSTER_CLOCK.get_time(), counter)
+    generation = compute_next_generation(current.generation, CLUSTER_CLOCK.get_time(), counter)
     return TokenRotation(generation, current.file_token_digest, token, unexpired, current.known_digests)
 
 
-async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
-    """Return the rotations that each reachable etcd member holds. This needs no quorum."""
-    read = Get(keys.TOKENS, get_prefix_end(keys.TOKENS))
+async def read_replica_items(context: ClusterContext, read: Get) -> list[list[KeyValue]]:
+    """Return what each reachable etcd member holds. This needs no quorum."""
     calls = [
         context.rpc.call(
             context.config.get_host(member.host).address,
@@ -150,11 +159,14 @@ async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
         for member in context.config.get_nodes(Role.ETCD)
     ]
     replies = await asyncio.gather(*calls, return_exceptions=True)
+    return [reply[0] for reply in replies if not isinstance(reply, BaseException)]
+
+
+async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
     replicas = []
-    for reply in replies:
-        if not isinstance(reply, BaseException):
-            with suppress(EtcdUnavailableError):
-                replicas.append(decode_rotations(reply[0]))
+    for items in await read_replica_items(context, Get(keys.TOKENS, get_prefix_end(keys.TOKENS))):
+        with suppress(EtcdUnavailableError):
+            replicas.append(decode_rotations(items))
     return replicas
 
 
@@ -192,9 +204,7 @@ async def apply_revocations(
     second revocation. All tokens of ``replaced_scopes`` end at once. No overlap outlasts its time in ``revocations``.
     """
     new_tokens = asdict(generate_tokens())
-    bounds, _ = await measure_time_bounds(context)
-    # In a command, ``CLUSTER_CLOCK`` is the local clock.
-    now = bounds.earliest if math.isfinite(bounds.earliest) else CLUSTER_CLOCK.get_time()
+    now = await measure_generation_time(context)
     counters = await read_min_token_generations(context.blobs, QUERY_TIMEOUT_SECONDS) or {}
     while True:
         items = await read_checked_prefix(context.etcd, keys.TOKENS)
@@ -233,7 +243,7 @@ def _revoke_digests(
 ) -> TokenRotation:
     rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
     is_revoked = is_replaced or digest in revocations
-    generation = _compute_next_generation(current, now, counter)
+    generation = compute_next_generation(current.generation, now, counter)
     if current.token == new_token or not is_revoked:
         expiry_times = {each: min(time, revocations.get(each, time)) for each, time in current.expiry_times.items()}
         is_unchanged = expiry_times == current.expiry_times

@@ -14,6 +14,8 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
+from tdopf.cluster.catalog.evidence import NAMED_SCOPE
+from tdopf.cluster.catalog.named_tokens import recover_named_tokens
 from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest
 from tdopf.cluster.collection.collector import mirror_manifests
 from tdopf.cluster.config import layout
@@ -99,7 +101,8 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
         await _wait_for_token_expiry(context)
     survey = await survey_members(context.config, context.rpc)
     needs_evidence = accepts_data_loss and not keeps_tokens
-    required_generations = dict.fromkeys(Tokens.__struct_fields__, math.inf)
+    scopes = (*Tokens.__struct_fields__, NAMED_SCOPE)
+    required_generations = dict.fromkeys(scopes, math.inf)
     if needs_recovery := survey.needs_recovery(is_election_overdue=True):
         try:
             survey.check_feasibility(assurance)
@@ -124,7 +127,7 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
         await _replace_saved_tokens(context, required_generations)
     elif needs_evidence and not (await context.etcd.get_prefix(keys.GRIDS)).items:
         # The directories that `cluster init` wrote start an empty etcd by themselves, with tokens of generation 0.
-        await _replace_saved_tokens(context, dict.fromkeys(Tokens.__struct_fields__, 1))
+        await _replace_saved_tokens(context, dict.fromkeys(scopes, 1))
     else:
         await _replace_saved_tokens(context, {})
     if has_record:
@@ -335,6 +338,8 @@ async def _call_node_supervisor(context: ClusterContext, method: Method[str, Non
 
 
 async def _replace_saved_tokens(context: ClusterContext, min_generations: Mapping[str, float]) -> None:
+    if await recover_named_tokens(context, min_generations.get(NAMED_SCOPE, 0)):
+        logger.warning("every named token was revoked, because etcd may have lost a revocation; create them again")
     if not (scopes := await list_outdated_scopes(context, min_generations)):
         return
     addresses = [host.address for host in context.config.hosts]

@@ -6,7 +6,12 @@ from collections.abc import Mapping
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_prefix
-from tdopf.cluster.catalog.evidence import get_token_generations, read_current_marks, read_min_token_generations
+from tdopf.cluster.catalog.evidence import (
+    NAMED_SCOPE,
+    get_token_generations,
+    read_current_marks,
+    read_min_token_generations,
+)
 from tdopf.cluster.catalog.tokens import decode_rotations, resolve_rotations
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.token_replacement import is_token_replacement_pending
@@ -24,7 +29,7 @@ async def read_newest_generations(context: ClusterContext) -> dict[str, int]:
     deadline = time.monotonic() + _STORAGE_START_TIMEOUT_SECONDS
     while not await is_token_replacement_pending(context):
         try:
-            return get_token_generations(await read_current_marks(context))
+            return {NAMED_SCOPE: 0} | get_token_generations(await read_current_marks(context))
         except StorageUnavailableError:
             if time.monotonic() > deadline:
                 break

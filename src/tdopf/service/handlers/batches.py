@@ -26,10 +26,10 @@ from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import NODES_FILE
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
-from tdopf.service.access import Access
 from tdopf.service.handlers.cases import TABLE_MEDIA_TYPES, receive_table
 from tdopf.service.handlers.parameters import GridName, Wait
 from tdopf.service.outdated_models import check_model_is_current
+from tdopf.service.permissions import PRINCIPAL, Access
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
@@ -48,7 +48,7 @@ StudyIndex = Annotated[int, Meta(ge=0, description="From 0, below the batch's st
 Label = Annotated[str, Meta(max_length=255, description="The study's name in the summary.")]
 
 
-@ROUTES.add("PUT", _BATCH_PATH, Access.SUBMIT, status=202, other_statuses=(409,))
+@ROUTES.add("PUT", _BATCH_PATH, Access.SUBMIT, actions=("study",), status=202, other_statuses=(409,))
 async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: BatchRequest) -> Batch:
     """Create a batch on the grid's current model version.
 
@@ -70,6 +70,7 @@ async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: B
     "PUT",
     _BATCH_PATH + "/studies/{index}",
     Access.SUBMIT,
+    actions=("study",),
     status=202,
     other_statuses=(409, 413),
     request_media_types=TABLE_MEDIA_TYPES,
@@ -94,7 +95,8 @@ async def submit_batch_study(
     async with receive_table(gateway, request) as table:
         await gateway.priority.wait_for_forecasts(pause_end - time.monotonic())
         forecast = await gateway.table_writer.write_table(table, pause_end - time.monotonic())
-    return describe_case(await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast))
+    case = await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast, PRINCIPAL.get().name)
+    return describe_case(case)
 
 
 @ROUTES.add("GET", _BATCH_PATH, Access.READ)
@@ -126,7 +128,7 @@ async def list_batches(gateway: Gateway, grid: GridName) -> list[Batch]:
     return list(filter(None, batches))
 
 
-@ROUTES.add("DELETE", _BATCH_PATH, Access.SUBMIT)
+@ROUTES.add("DELETE", _BATCH_PATH, Access.SUBMIT, actions=("study",))
 async def cancel_batch(gateway: Gateway, grid: GridName, batch: BatchId) -> Batch:
     """Cancel a running batch: withdraw its pending studies, and refuse further ones."""
     grid_id, record = await _find_batch(gateway, grid, batch)

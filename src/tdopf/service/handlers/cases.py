@@ -31,11 +31,11 @@ from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, PageStart, RequestId, Wait
 from tdopf.service.leader_validation import ingest_priority_table
 from tdopf.service.limits import iterate_body
 from tdopf.service.outdated_models import check_model_is_current
+from tdopf.service.permissions import PRINCIPAL, Access
 from tdopf.service.preconditions import require_upgraded_hosts
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
@@ -91,6 +91,7 @@ async def submit_forecast(
         received_at=received_at,
         deadline_seconds=deadline,
         revision=plan.new_revision,
+        submitted_by=PRINCIPAL.get().name,
     )
     return replace(describe_case(case), warnings=warnings)
 
@@ -176,7 +177,14 @@ async def get_initial_state(
         return await send_file(request, table, PARQUET_MEDIA_TYPE)
 
 
-@ROUTES.add("POST", "/v1/grids/{grid}/forecasts/{time}/replays", Access.SUBMIT, status=202, other_statuses=(409, 410))
+@ROUTES.add(
+    "POST",
+    "/v1/grids/{grid}/forecasts/{time}/replays",
+    Access.SUBMIT,
+    actions=("study",),
+    status=202,
+    other_statuses=(409, 410),
+)
 async def replay_case(
     gateway: Gateway,
     grid: GridName,
@@ -196,7 +204,12 @@ async def replay_case(
         check_repetition(case, case.forecast, (case.replay_of if time == LATEST else None) or case_id)
     else:
         case = await gateway.catalog.accept_replay(
-            grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
+            grid_id,
+            case_id,
+            received_at=received_at,
+            deadline_seconds=deadline,
+            request_id=request_id,
+            submitted_by=PRINCIPAL.get().name,
         )
     return _describe_replay(case)
 
@@ -205,6 +218,7 @@ async def replay_case(
     "POST",
     "/v1/grids/{grid}/forecasts/{time}/studies",
     Access.SUBMIT,
+    actions=("study",),
     status=202,
     other_statuses=(409, 410, 413),
     request_media_types=TABLE_MEDIA_TYPES,
@@ -229,7 +243,13 @@ async def replay_with_table(
         record, original = await gateway.catalog.get_grid(grid_id), await gateway.catalog.get_case(grid_id, case_id)
         forecast, warnings = await _validate_and_store(gateway, replace(record, model=original.model), table, file_name)
     case = await gateway.catalog.accept_replay(
-        grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id, forecast=forecast
+        grid_id,
+        case_id,
+        received_at=received_at,
+        deadline_seconds=deadline,
+        request_id=request_id,
+        forecast=forecast,
+        submitted_by=PRINCIPAL.get().name,
     )
     return _describe_replay(case, warnings)
 
@@ -239,7 +259,7 @@ def _describe_replay(case: CaseRecord, warnings: tuple[str, ...] = ()) -> Case:
     return replace(describe_case(case), warnings=(*warnings, warning) if case.derives_initial_state else warnings)
 
 
-@ROUTES.add("POST", "/v1/grids/{grid}/studies", Access.SUBMIT, **_SUBMISSION)
+@ROUTES.add("POST", "/v1/grids/{grid}/studies", Access.SUBMIT, actions=("study",), **_SUBMISSION)
 async def submit_study(
     gateway: Gateway,
     request: web.Request,
@@ -271,6 +291,7 @@ async def submit_study(
         received_at=now.timestamp(),
         deadline_seconds=deadline,
         request_id=request_id,
+        submitted_by=PRINCIPAL.get().name,
     )
     return replace(describe_case(case), warnings=warnings)
 

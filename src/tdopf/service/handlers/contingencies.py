@@ -18,8 +18,8 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.result.contingencies import LIMITS_FILE, OUTAGES_FILE, VIOLATIONS_FILE, ContingencyReport
 from tdopf.formats.result.files import decode_table
 from tdopf.model.case_status import CaseKind
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
+from tdopf.service.permissions import Access
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway, require_expected_case

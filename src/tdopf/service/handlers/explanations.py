@@ -13,8 +13,8 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.result.files import BRANCHES_FILE, PRICES_FILE, decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_arrow, convert_to_numpy
 from tdopf.results.comparison import COMPARED_FILES, compare_results
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName
+from tdopf.service.permissions import Access
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 

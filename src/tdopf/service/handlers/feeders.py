@@ -10,8 +10,8 @@ from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.result.files import decode_table
 from tdopf.model.result_tables import BOUNDARIES, DERS, DEVICES, SHEDDING, ResultTable
 from tdopf.model.solution import FeederSolution
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, FeederName, GridName
+from tdopf.service.permissions import Access, Reach
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 from tdopf.service.voltage_profile import build_voltage_profile
@@ -21,7 +21,7 @@ ROUTES = RouteTable("Feeders")
 _PATH = "/v1/grids/{grid}/results/{time}/feeders/{feeder}"
 
 
-@ROUTES.add("GET", _PATH, Access.READ, other_statuses=(410,))
+@ROUTES.add("GET", _PATH, Access.READ, reach=Reach.FEEDER, other_statuses=(410,))
 async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> FeederSetpoints:
     """Get one feeder's boundary values, DER setpoints, device settings and shed load."""
     case = await gateway.find_result(grid, time)
@@ -29,7 +29,7 @@ async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName,
     return await _read_setpoints(gateway, case, feeder.lower())
 
 
-@ROUTES.add("GET", f"{_PATH}/voltages", Access.READ, other_statuses=(410,))
+@ROUTES.add("GET", f"{_PATH}/voltages", Access.READ, reach=Reach.FEEDER, other_statuses=(410,))
 async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> VoltageProfile:
     """Get one feeder's node voltages, with their distance from the source."""
     case = await gateway.find_result(grid, time)
@@ -39,7 +39,14 @@ async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, 
     return await gateway.compute_view(build_voltage_profile, model, conditions, node_part)
 
 
-@ROUTES.add("GET", f"{_PATH}/opendss", Access.READ, other_statuses=(410,), response_media_types=("text/plain",))
+@ROUTES.add(
+    "GET",
+    f"{_PATH}/opendss",
+    Access.READ,
+    reach=Reach.FEEDER,
+    other_statuses=(410,),
+    response_media_types=("text/plain",),
+)
 async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> web.Response:
     """Export a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
     case = await gateway.find_result(grid, time)
@@ -71,4 +78,4 @@ async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) 
     (fields,), ders, devices, shedding = map(list_rows, (BOUNDARIES, DERS, DEVICES, SHEDDING))
     for row in shedding:
         fields |= {"shed_fraction": row["fraction"], "shed_mw": row["p_mw"], "shedding_cause": row["cause"]}
-    return msgspec.convert(fields | {"ders": ders, "devices": devices}, FeederSetpoints)
+    return msgspec.convert(fields | {"ders": ders, "devices": devices, "case_id": case.case_id}, FeederSetpoints)

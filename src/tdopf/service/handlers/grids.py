@@ -21,10 +21,10 @@ from tdopf.api.types import (
 )
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.manifests import ModelManifest
-from tdopf.service.access import Access
 from tdopf.service.errors import describe_error
 from tdopf.service.grid_upload import import_grid, receive_bundle
 from tdopf.service.handlers.parameters import GridName
+from tdopf.service.permissions import PRINCIPAL, Access, Reach
 from tdopf.service.preconditions import create_grid_keys, read_etag_headers, require_if_match, require_upgraded_hosts
 from tdopf.service.responses import create_json_response, write_body
 from tdopf.service.routing import RouteTable
@@ -36,9 +36,9 @@ ROUTES = RouteTable("Grids")
 _ModelNumber = Annotated[int, msgspec.Meta(description="A model version; by default, the current one.")]
 
 
-@ROUTES.add("GET", "/v1/grids", Access.READ)
+@ROUTES.add("GET", "/v1/grids", Access.READ, reach=Reach.GRID)
 async def list_grids(gateway: Gateway) -> list[GridInfo]:
-    """List the grids.
+    """List the grids that the token permits.
 
     A grid whose requests are refused because etcd has lost data has an `error`, and no `latest_forecast_time`.
     If its whole record is lost, its model has the number 0.
@@ -46,7 +46,9 @@ async def list_grids(gateway: Gateway) -> list[GridInfo]:
     grids = await gateway.catalog.list_grids()
     infos = {name: describe_lost_grid(name) for name in grids.errors}
     infos |= {record.name: describe_grid(record, grids.study_counts) for record in grids.records}
-    return [replace(infos[name], error=grids.errors.get(name)) for name in sorted(infos)]
+    return [
+        replace(infos[name], error=grids.errors.get(name)) for name in sorted(infos) if PRINCIPAL.get().has_grid(name)
+    ]
 
 
 @ROUTES.add(
@@ -84,7 +86,7 @@ async def get_grid(gateway: Gateway, grid: GridName) -> web.Response:
     return response
 
 
-@ROUTES.add("GET", "/v1/grids/{grid}/etag", Access.SUBMIT, status=204)
+@ROUTES.add("GET", "/v1/grids/{grid}/etag", Access.SUBMIT, actions=("study",), status=204)
 async def get_grid_etag(gateway: Gateway, grid: GridName) -> web.Response:
     """Get the `ETag` for a write's `If-Match`, also of a grid that does not exist or whose record is damaged."""
     return web.Response(status=204, headers=await read_etag_headers(gateway.context.etcd, create_grid_keys(grid)))
@@ -142,7 +144,13 @@ async def _read_manifest(gateway: Gateway, grid: str, number: int | None) -> Mod
     return await gateway.catalog.read_model_manifest(versions[-1])
 
 
-@ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN, other_statuses=(409, 428))
+@ROUTES.add(
+    "PATCH",
+    "/v1/grids/{grid}/policy",
+    Access.ADMIN,
+    other_statuses=(409, 428),
+    describe_body=lambda body: msgspec.json.encode(body).decode(),
+)
 async def update_policy(gateway: Gateway, request: web.Request, grid: GridName, body: PolicyUpdate) -> GridInfo:
     """Change a grid's priority, interval, retention periods or N-1 screening.
 

@@ -10,10 +10,10 @@ from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.errors import NoResultError
 from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
-from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.metrics import encode_cluster_metrics, encode_collection_metrics
+from tdopf.service.permissions import Access
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 from tdopf.service.views import convert_record

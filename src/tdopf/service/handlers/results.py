@@ -37,9 +37,9 @@ from tdopf.formats.result.files import (
 from tdopf.formats.result.violations import encode_violations
 from tdopf.local import export
 from tdopf.model.result_tables import RESULT_TABLES, Origin
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.latest import record_freshness
+from tdopf.service.permissions import Access
 from tdopf.service.responses import create_json_response, send_file, write_body
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway

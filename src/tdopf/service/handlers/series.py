@@ -13,8 +13,8 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.results.element_rows import find_element_row, select_element_table
-from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import GridName
+from tdopf.service.permissions import Access
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 

@@ -11,10 +11,10 @@ from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.formats.result.files import decode_table
 from tdopf.model.errors import InputError
 from tdopf.model.result_tables import FEEDER_COLUMN, RESULT_TABLES, TABLES_BY_NAME, ResultTable
-from tdopf.service.access import Access
 from tdopf.service.handlers.explanations import RowLimit
 from tdopf.service.handlers.parameters import CaseName, GridName
 from tdopf.service.handlers.results import open_result_file
+from tdopf.service.permissions import Access
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 

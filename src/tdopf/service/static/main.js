@@ -38,7 +38,7 @@ function renderPanels(state) {
   const { grid, feeders, feeder, sparseTables = [] } = state;
   for (const card of getElement("dashboard").querySelectorAll(".card")) {
     const isHealth = card.id === "health";
-    card.hidden = !isHealth && !grid;
+    card.hidden = isHealth ? Boolean(state.hidesHealth) : !grid;
     card.classList.toggle("outdated", isHealth ? Boolean(state.healthFailure) : state.gridFailures.length > 0);
   }
   // The violations of a failed forecast or a degraded result, and its shed load, replace the flows.

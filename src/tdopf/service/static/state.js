@@ -18,12 +18,14 @@ export function readState(getQuery, caseKind) {
     if (failure) gridFailures.push(failure);
     return data;
   };
-  const { data: health, failure: healthFailure } = getQuery(["health"], { refreshMs: HEALTH_REFRESH_MS });
+  const { data: health, failure } = getQuery(["health"], { refreshMs: HEALTH_REFRESH_MS });
+  const hidesHealth = failure?.status === 403;  // The token is limited to grids.
+  const healthFailure = hidesHealth ? null : failure;
   const grids = read(["grids"], { refreshMs: IDLE_REFRESH_MS });
   // Two grids can have feeders of the same name, so a feeder alone does not select one of several grids.
   const isAmbiguous = getSelection("feeder") !== null && grids?.length > 1;
   const grid = grids && resolveSelection("grid", grids, isAmbiguous ? null : grids[0]);
-  return { health, healthFailure, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
+  return { health, healthFailure, hidesHealth, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
 }
 
 /** Return the name of one revision of a forecast. A bare time would follow its corrections. */
