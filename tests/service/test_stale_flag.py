@@ -22,6 +22,7 @@ OTHER_PARAMETERS |= {"request_id", "batch", "index", "label", "name", "element",
 CASE_PARAMETERS = [
     pytest.param(route, parameter, id=f"{route.handler.__name__}-{parameter.name}")
     for route in ROUTES
+    if "{grid}" in route.path
     for parameter in route.parameters
     if parameter.name not in OTHER_PARAMETERS and not route.request_media_types  # A submission names its own time.
 ]

@@ -47,9 +47,10 @@ from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 from tdopf.service.named_tokens import NamedTokenCopy
 from tdopf.service.permissions import SCOPE_PRINCIPALS, Principal
 
-_REFRESH_INTERVAL_SECONDS = 0.5
+_REFRESH_INTERVAL_SECONDS, _STORE_INTERVAL_SECONDS = 1.0, 0.5
 # A gateway checks no token against rotations that it last confirmed longer ago than this.
-_PROPAGATION_SECONDS = 3 * _REFRESH_INTERVAL_SECONDS
+_PROPAGATION_SECONDS = 1.5
+_COUNTER_TIMEOUT_SECONDS, _COUNTER_INTERVAL_SECONDS = 0.5, 10.0
 _STORAGE_HEDGE_SECONDS, _MIN_HEDGE_SECONDS = 0.3, 0.02
 _MAX_BATCH_DELAY_SECONDS = 0.25
 
@@ -95,6 +96,7 @@ class AccessControl:
         self._mod_revisions: dict[str, int] = {}
         self._keys_without_checksum: set[str] = set()
         self._marked_generations: dict[str, int] = {}  # As last read from the storage nodes.
+        self._counters_read_at = -math.inf  # The monotonic time of that read, unless an outage has followed it.
         self._is_replacement_pending = False  # Until a read of etcd that began after the replacement.
 
     async def follow_rotations(self) -> None:
@@ -231,12 +233,13 @@ class AccessControl:
 
     async def _refresh_counters(self, timeout: float) -> None:
         if (generations := await read_min_token_generations(self._context.blobs, timeout)) is not None:
-            self._marked_generations = generations
+            self._marked_generations, self._counters_read_at = generations, time.monotonic()
             self.named_tokens.observe_counter(generations.get(NAMED_SCOPE, 0))
 
     async def _check_for_lost_rotations(self, is_new_etcd: bool) -> None:
         """Ask the other hosts after an outage, because this one may have been unreachable during a ``resume``."""
-        await self._refresh_counters(_REFRESH_INTERVAL_SECONDS)
+        self._counters_read_at = -math.inf
+        await self._refresh_counters(_COUNTER_TIMEOUT_SECONDS)
         try:
             is_pending = await is_etcd_awaiting_token_replacement(self._context)
         except EtcdUnavailableError:
@@ -300,17 +303,19 @@ class AccessControl:
             with suppress(TimeoutError, *UNAVAILABLE_ERRORS):
                 async with asyncio.timeout(DEFAULT_TIMEOUT):
                     await self._store_rotations()
-            await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
+            await asyncio.sleep(_STORE_INTERVAL_SECONDS)
 
     async def _store_rotations(self) -> None:
         """Also give the storage nodes the generations that etcd has."""
         await self.store_missing_rotations()
-        await self._refresh_counters(DEFAULT_TIMEOUT)
+        if time.monotonic() - self._counters_read_at > _COUNTER_INTERVAL_SECONDS:
+            await self._refresh_counters(DEFAULT_TIMEOUT)
         for scope, rotation in self._etcd_rotations.items():
             if rotation.generation > self._marked_generations.get(scope, -1):
                 await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
                 self._marked_generations[scope] = rotation.generation
-        await self.named_tokens.store_missing_state(self._marked_generations.get(NAMED_SCOPE, 0))
+        counter = self._marked_generations.get(NAMED_SCOPE, 0)
+        self._marked_generations[NAMED_SCOPE] = await self.named_tokens.store_missing_state(counter)
 
     async def _write_copy(self) -> None:
         """An outdated copy, as after a failure here, only delays a start without a quorum."""

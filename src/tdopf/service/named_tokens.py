@@ -67,14 +67,15 @@ class NamedTokenCopy:
             for record in await read_replica_named_tokens(self._context):
                 self._adopt_record(record)
 
-    async def store_missing_state(self, counter: int) -> None:
-        """Give etcd a record that it has lost, and the storage nodes, which have ``counter``, its generation."""
+    async def store_missing_state(self, counter: int) -> int:
+        """Give etcd a record that it has lost, raise the storage nodes' ``counter`` to etcd's, and return it."""
         if self._etcd_generation < self.record.generation:
             current, mod_revision = await read_named_tokens(self._context.etcd)
             if current.generation < self.record.generation:
                 await write_named_tokens(self._context.etcd, self.record, mod_revision)
-        if counter < self._etcd_generation:
-            await advance_counter(self._context.blobs, format_token_counter(NAMED_SCOPE), self._etcd_generation)
+        if counter < (generation := self._etcd_generation):
+            await advance_counter(self._context.blobs, format_token_counter(NAMED_SCOPE), generation)
+        return max(counter, generation)
 
     async def update_record(self, transition: Callable[[NamedTokens], NamedTokens]) -> None:
         """Return once etcd and the storage nodes record the effect of ``transition``, which must be idempotent."""

@@ -37,9 +37,7 @@ class WriteFence:
 
     async def check_request(self, etcd: EtcdClient) -> None:
         """Raise before the body is read if the token is revoked, or if ``if_match`` is already outdated."""
-        await asyncio.gather(
-            self.access.refresh_rotations(), reauthorize_request(needs_new_evidence=True), self._check_etag(etcd)
-        )
+        await asyncio.gather(self._check_token(), self._check_etag(etcd))
 
     async def run_transaction(
         self,
@@ -79,6 +77,10 @@ class WriteFence:
                 self._check_conflicts(self.conflict_keys, self._revision, items)
             else:
                 return replace(result, reads=result.reads[: -len(gets)], counts=result.counts[: -len(gets)])
+
+    async def _check_token(self) -> None:
+        await self.access.refresh_rotations()
+        await reauthorize_request(needs_new_evidence=True, has_new_evidence=True)
 
     async def _check_etag(self, etcd: EtcdClient) -> None:
         if self.conflict_keys and self.if_match is not None:

@@ -10,6 +10,7 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog import case_sweep, grid_snapshot, keys
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.changes import read_all_changes
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.collection.collector import collect_garbage
 from testbed.cluster import start_cluster, wait_until
@@ -80,7 +81,8 @@ def test_every_key_is_backed_up_or_transient(source, monkeypatch):
     (grid,) = source.run(lambda context: grid_snapshot.read_grid_snapshots(context.etcd))
     items = source.run(lambda context: context.etcd.get_prefix(keys.ROOT)).items
     expected = {item.key for item in items if not (item.lease or item.key.startswith(TRANSIENT_PREFIXES))}
-    assert {*grid.values, keys.GRIDS + GRID_NAME} == expected
+    changes = source.run(lambda context: read_all_changes(context.etcd))
+    assert {*grid.values, keys.GRIDS + GRID_NAME, *(keys.CHANGES + each.change_id for each in changes)} == expected
     assert keys.ARCHIVES + GRID_NAME in expected
 
 
