@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tdopf.api.freshness import FreshnessFields
+from tdopf.api.types import ModelName
 from tdopf.model.security_status import SecurityStatus
 
 ScreeningStatus = Literal["disabled", "pending", "skipped", "failed", "completed"]
@@ -32,6 +33,8 @@ class ContingencyViolation(Struct, frozen=True):
     unit: str
     base_value: Annotated[float, Meta(description="The value before the outage.")]
     is_priced: Annotated[bool, Meta(description="With [security]: removing it would cost more than its price.")] = False
+    name: ModelName = None
+    outage_name: ModelName = None
 
 
 class BindingOutage(Struct, frozen=True):
@@ -47,6 +50,8 @@ class BindingOutage(Struct, frozen=True):
     unit: str
     base_value: float | None
     shadow_price: Annotated[float, Meta(description="$/h per unit.")]
+    name: ModelName = None
+    outage_name: ModelName = None
 
 
 class SecurityDetails(Struct, frozen=True):
@@ -74,6 +79,7 @@ class ContingencyOutage(Struct, frozen=True):
     lost_load_mw: float
     lost_generation_mw: float
     violation_count: int
+    outage_name: ModelName = None
 
 
 class Contingencies(FreshnessFields, frozen=True):

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from tdopf.api.freshness import FreshnessFields
-from tdopf.api.types import BindingLimits
+from tdopf.api.types import BindingLimits, ModelName
 
 
 class BranchFlow(Struct, frozen=True):
@@ -23,6 +23,7 @@ class BranchFlow(Struct, frozen=True):
     rating_mva: float | None
     loading: Annotated[float | None, Meta(description="The larger end's MVA over the rating.")]
     shadow_price: Annotated[float | None, Meta(description="$/h per MVA of the rating; null if it is not unique.")]
+    name: ModelName = None
 
 
 class BranchFlows(FreshnessFields, frozen=True):
@@ -43,6 +44,7 @@ class BusPrice(Struct, frozen=True):
     congestion_per_mwh: float | None
     loss_factor: float | None
     price_per_mvarh: float | None
+    name: ModelName = None
 
 
 class BusPrices(FreshnessFields, frozen=True):

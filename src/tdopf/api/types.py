@@ -35,6 +35,9 @@ def detect_table_media_type(table: bytes) -> str:
     return PARQUET_MEDIA_TYPE if table.startswith(b"PAR1") else CSV_MEDIA_TYPE
 
 
+ModelName = Annotated[str | None, Meta(description="The name in the transmission model; null without one.")]
+
+
 class ErrorReply(Struct, frozen=True, tag="error"):
     """The body of every response with a status of 400 or above."""
 
@@ -320,6 +323,7 @@ class BindingLimit(Struct, frozen=True):
     ] = None
     emergency_bound: Annotated[float | None, Meta(description="Only in the violations of a degraded result.")] = None
     exceeds_emergency: bool = False
+    name: ModelName = None
 
 
 class BindingLimits(FreshnessFields, frozen=True):

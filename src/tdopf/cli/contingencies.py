@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING, get_args
 import click
 
 from tdopf.cli.connection import pass_client
-from tdopf.cli.output import CommandError, print_json
+from tdopf.cli.output import CommandError, append_model_name, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
 from tdopf.cli.summaries import describe_security, print_freshness
 from tdopf.cli.terminal import print_fields, print_table
 
 if TYPE_CHECKING:
-    from tdopf.api.contingencies import Contingencies, ContingencySummary
+    from tdopf.api.contingencies import BindingOutage, Contingencies, ContingencySummary, ContingencyViolation
     from tdopf.client import Client
 
 
@@ -67,7 +67,7 @@ def _print_screening(screening: "Contingencies", summary: "ContingencySummary", 
         print_table(
             ["Binding outage", "Element", "Limit", "After", "Bound", "Unit", "Price ($/h per unit)"],
             [
-                [row.outage, row.element, row.limit, row.value, row.bound, row.unit, row.shadow_price]
+                [*_name_elements(row), row.limit, row.value, row.bound, row.unit, row.shadow_price]
                 for row in screening.binding_outages
             ],
         )
@@ -76,7 +76,7 @@ def _print_screening(screening: "Contingencies", summary: "ContingencySummary", 
         print_table(
             ["Outage", "Element", "Limit", "Before", "After", "Bound", "Unit"],
             [
-                [row.outage, row.element, row.limit, row.base_value, row.value, row.bound, row.unit]
+                [*_name_elements(row), row.limit, row.base_value, row.value, row.bound, row.unit]
                 for row in screening.violations
             ],
         )
@@ -85,7 +85,17 @@ def _print_screening(screening: "Contingencies", summary: "ContingencySummary", 
         print_table(
             ["Outage", "Status", "Lost buses", "Lost load (MW)", "Lost generation (MW)"],
             [
-                [row.outage, row.status, row.lost_bus_count, row.lost_load_mw, row.lost_generation_mw]
+                [
+                    append_model_name(row.outage, row.outage_name),
+                    row.status,
+                    row.lost_bus_count,
+                    row.lost_load_mw,
+                    row.lost_generation_mw,
+                ]
                 for row in screening.outages
             ],
         )
+
+
+def _name_elements(row: "BindingOutage | ContingencyViolation") -> list[str]:
+    return [append_model_name(row.outage, row.outage_name), append_model_name(row.element, row.name)]

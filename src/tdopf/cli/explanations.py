@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 from tdopf.cli.connection import pass_client
-from tdopf.cli.output import json_option, print_json
+from tdopf.cli.output import append_model_name, json_option, print_json
 from tdopf.cli.parameters import INPUT_DIRECTORY, time_option
 from tdopf.cli.results import print_binding_limits
 from tdopf.cli.summaries import print_freshness
@@ -41,7 +41,8 @@ def show_branch_flows(client: "Client", grid: str, time: str, limit: int, as_jso
         ["Branch", "From", "To", "P (MW)", "Q (Mvar)", "Loss (MW)", "Rating (MVA)", "Loading (%)", "$/h per MVA"],
         [
             [
-                *(row.branch, row.from_bus, row.to_bus, row.p_from_mw, row.q_from_mvar, row.loss_mw, row.rating_mva),
+                append_model_name(row.branch, row.name),
+                *(row.from_bus, row.to_bus, row.p_from_mw, row.q_from_mvar, row.loss_mw, row.rating_mva),
                 row.loading and 100 * row.loading,
                 row.shadow_price,
             ]
@@ -68,7 +69,7 @@ def show_bus_prices(client: "Client", grid: str, time: str, limit: int, as_json:
         ["Bus", "Price ($/MWh)", "Energy", "Loss", "Congestion", "Reactive ($/Mvarh)"],
         [
             [
-                row.bus,
+                append_model_name(row.bus, row.name),
                 row.price_per_mwh,
                 row.energy_per_mwh,
                 row.loss_per_mwh,

@@ -105,7 +105,7 @@ def check_directory(
 @grid_directory_argument
 @json_option
 def list_elements(grid_directory: Path, as_json: bool) -> None:
-    """List the bus numbers and rows that the elements of a RAW or CGMES model get. Needs no cluster."""
+    """List the bus numbers and rows of the transmission model, with their names. Needs no cluster."""
     from tdopf.formats.grid.definition import list_element_names
 
     names = list_element_names(grid_directory)

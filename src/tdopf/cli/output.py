@@ -43,3 +43,7 @@ def print_json(value: object, *, indent: int = 2) -> None:
     import msgspec
 
     click.echo(msgspec.json.format(msgspec.json.encode(value), indent=indent))
+
+
+def append_model_name(element: str | int, name: str | None) -> str:
+    return f"{element} ({name})" if name else str(element)

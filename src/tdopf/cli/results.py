@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import click
 
 from tdopf.cli.connection import pass_client
-from tdopf.cli.output import CommandError, print_json
+from tdopf.cli.output import CommandError, append_model_name, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
 from tdopf.cli.summaries import describe_staleness, print_freshness, print_json_with_freshness, print_summary
 from tdopf.cli.terminal import print_table, show_progress
@@ -138,7 +138,7 @@ def print_binding_limits(limits: "Sequence[BindingLimit]") -> None:
         [
             [
                 row.feeder,
-                row.element,
+                append_model_name(row.element, row.name),
                 row.limit,
                 row.value,
                 row.bound,

@@ -162,6 +162,7 @@ def solve_locally(
     from tdopf.formats.forecast.reader import read_forecast_with_digest
     from tdopf.formats.result.csv_output import write_csv_directory
     from tdopf.formats.result.files import DERIVED_FILES, SUMMARY_FILE, write_result_directory
+    from tdopf.formats.result.names import add_names
     from tdopf.formats.result.violations import count_violations, encode_violations
     from tdopf.local.contingencies import screen_result
     from tdopf.local.solve import solve_grid
@@ -195,7 +196,7 @@ def solve_locally(
         violations = error.violations if isinstance(error, InfeasibleError) else {}
         if violations_path and violations:
             violations_path.parent.mkdir(parents=True, exist_ok=True)
-            violations_path.write_bytes(encode_violations(violations))
+            violations_path.write_bytes(add_names(grid.header, encode_violations(violations)))
         elif violations_path:
             _remove_regular_file(violations_path)
         if as_json:

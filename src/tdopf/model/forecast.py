@@ -39,6 +39,7 @@ class FeederOverrides:
     DERs; ``setting`` and ``hold`` the devices. ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
     last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
     ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
+    ``bus_voltage_pu`` has the voltage at which the head power was measured.
     """
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
@@ -125,6 +126,8 @@ class Forecast:
     is_shut_down: BoolArray | None = None  # Per generator: it is out of service because its island was idle.
     advisory: tuple["Forecast", ...] = ()  # The later intervals, in order. They have no ramp limits.
     offset_minutes: float = 0.0  # From the start of the binding interval.
+    measured_voltage_pu: FloatArray | None = None  # These two are per bus, and NaN without a value.
+    max_voltage_change_pu: FloatArray | None = None
 
 
 def join_advisory_overrides(forecast: Forecast) -> OverrideTable:

@@ -10,6 +10,7 @@ from tdopf.model.security import SecurityPolicy
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 
+MIN_VOLTAGE_CHANGE_PU = 1e-4  # A hundred times the tolerance of the release check.
 DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
 
@@ -107,6 +108,15 @@ class GridSettings:
     emergency_limits: EmergencyLimits | None = None  # If set, a case is degraded instead of infeasible.
     shortage: ShortagePolicy | None = None  # If set, load is shed instead.
     security: SecurityPolicy | None = None  # If set, the dispatch is constrained by its outages.
+    max_voltage_change_pu: float | None = None  # Of each transmission bus, per interval.
+
+
+@dataclass(frozen=True, slots=True)
+class ModelNames:
+    """Per row of one class, as the transmission model spells them. They may be empty or repeated."""
+
+    names: tuple[str, ...]
+    identifiers: tuple[str, ...] = ()  # Only in a RAW or CGMES model. One stands in for an empty name.
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,6 +138,9 @@ class GridHeader:
     joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
     open_bay_elements: tuple[str, ...] = ()  # Each gen.ROW and branch.ROW that open switches separate from its bus.
     movable_position_elements: tuple[str, ...] = ()  # Those whose position at their bus depends on the switching state.
+    # Both are None in a model before version 5.
+    model_names: dict[str, ModelNames] | None = None  # For those of bus, gen, branch and dcline that have any.
+    is_transformer: BoolArray | None = None  # Per branch of a RAW or CGMES model.
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,6 +12,7 @@ from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unbalanced_generators
 from tdopf.model.transmission import Generators, TransmissionNetwork
 from tdopf.model.unit_ranges import limit_sum, list_unit_ranges
+from tdopf.model.voltage_changes import find_change_limits, remove_voltage_change_limits
 
 _LISTED_GENERATOR_COUNT = 8
 
@@ -134,9 +135,27 @@ def _format_generator_names(rows: IntegerArray) -> str:
 
 
 def remove_ramp_limits(forecast: Forecast) -> TransmissionNetwork:
-    """Return the forecast's network with each generator's whole range."""
-    network = forecast.transmission
-    return replace(network, generators=forecast.generators_without_ramps or network.generators)
+    """Return the forecast's network with each generator's whole range, and each bus's own voltage limits."""
+    network, buses = forecast.transmission, remove_voltage_change_limits(forecast.transmission.buses)
+    return replace(network, buses=buses, generators=forecast.generators_without_ramps or network.generators)
+
+
+def list_ramp_relaxations(forecast: Forecast) -> list[tuple[str, TransmissionNetwork]]:
+    """Return the networks without each kind of limit on changes and without both, with the cause that each tests."""
+    network, relaxed, relaxations = forecast.transmission, remove_ramp_limits(forecast), []
+    if ramps := describe_ramp_limits(forecast):
+        cause = f"the generator ramp limits are the cause: {ramps}"
+        relaxations.append((cause, replace(network, generators=relaxed.generators)))
+    if bus_count := np.count_nonzero(find_change_limits(network.buses).any(axis=0)):
+        voltages = f"max_voltage_change_pu narrows the limits of {bus_count} buses"
+        relaxations.append(
+            (f"the voltage change limits are the cause: {voltages}", replace(network, buses=relaxed.buses))
+        )
+        if ramps:
+            relaxations.append(
+                (f"the ramp and voltage change limits together are the cause: {ramps}; {voltages}", relaxed)
+            )
+    return relaxations
 
 
 def is_ramp_limited(forecast: Forecast) -> bool:

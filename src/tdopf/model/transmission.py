@@ -35,6 +35,8 @@ class Buses:
     # [bus, (MVA, scale)]: likewise for their limits on the current, at 1 pu. Below 1 pu, both fall with the voltage.
     load_current_limits: FloatArray | None = None
     shunt_voltage_max_pu: FloatArray | None = None  # Above it, a shunt exceeds its terminal's limit.
+    # [(minimum, maximum), bus]: the voltage limits before those of the change narrowed them. None unless they have.
+    own_voltage_limits_pu: FloatArray | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,4 +18,4 @@ def screen_solution(
 ) -> ContingencyReport:
     start_time, point = time.monotonic(), create_operating_point(header, remove_ramp_limits(forecast), solution)
     findings = pool.screen_outages(point, ScreeningQuery(list_outage_indices(point.network)), False).findings
-    return create_report(list_outage_results(point, findings), time.monotonic() - start_time)
+    return create_report(header, list_outage_results(point, findings), time.monotonic() - start_time)

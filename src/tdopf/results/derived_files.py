@@ -8,6 +8,7 @@ from tdopf.formats.result.decoding import convert_columns, decode_transmission_s
 from tdopf.formats.result.encoding import encode_columns
 from tdopf.formats.result.files import decode_table
 from tdopf.formats.result.identities import encode_branch_identities
+from tdopf.formats.result.names import add_names
 from tdopf.model.branch_ratings import compute_end_limits, select_most_loaded_ends
 from tdopf.model.generator_identity import list_branch_identities
 from tdopf.model.grid import GridHeader
@@ -32,11 +33,12 @@ def derive_file(file_name: str, header: GridHeader, network: TransmissionNetwork
     if file_name == BRANCHES.file_name:
         columns = _build_branch_columns(network, solution, limits)
         identities = list_branch_identities(header, columns["branch"] - 1)
-        return encode_columns(BRANCHES, columns, encode_branch_identities(identities))
+        return add_names(header, encode_columns(BRANCHES, columns, encode_branch_identities(identities)))
     feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
     load_mw = compute_consumer_load(subtract_shed_load(network, solution.shed_mva).buses).real
     load_mw = load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(network.buses.number))
-    return encode_columns(PRICES, _decode_columns(files, BUSES) | split_prices(network, solution, load_mw, limits))
+    columns = _decode_columns(files, BUSES) | split_prices(network, solution, load_mw, limits)
+    return add_names(header, encode_columns(PRICES, columns))
 
 
 def _decode_columns(files: Mapping[str, bytes], declaration: ResultTable) -> Columns:

@@ -59,7 +59,7 @@ def prepare_switched_feeder(
     if np.isnan(measured_mw) or not overrides.in_service:
         return case
     der_kva, is_unknown = estimate_der_outputs(switched, case.conditions, overrides.columns)
-    (bus_voltage_pu,) = np.nan_to_num(overrides.columns.get("bus_voltage_pu", np.ones(1)), nan=1.0)
+    bus_voltage_pu = np.nan_to_num(overrides.columns.get("bus_voltage_pu", 0.0)).item() or 1.0
     scale = compute_load_scale(switched, case.conditions, der_kva, measured_mw, bus_voltage_pu, get_pattern())
     warning = ""
     if scale is None:

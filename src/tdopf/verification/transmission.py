@@ -8,6 +8,7 @@ from tdopf.model.result import Columns
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import Branches, CostCurves, DcLines, Generators, TransmissionNetwork
+from tdopf.model.voltage_changes import find_change_limits
 from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings
 from tdopf.verification.shortage import record_overloads
 
@@ -105,8 +106,13 @@ def _check_buses(
     names = Elements(buses.number[active], "bus.")
     findings.check_errors(names, "p_balance", mismatch.real[active], TOLERANCE_PU * network.base_mva, "MW")
     findings.check_errors(names, "q_balance", mismatch.imag[active], TOLERANCE_PU * network.base_mva, "Mvar")
-    bounds = (np.maximum(buses.voltage_min_pu[active], 0.0), buses.voltage_max_pu[active])
-    findings.check_bounds(names, "voltage", solution.voltage_pu[active], bounds, "pu")
+    limits_pu, is_change = (
+        np.array([np.maximum(buses.voltage_min_pu, 0.0), buses.voltage_max_pu]),
+        find_change_limits(buses),
+    )
+    for quantity, is_selected in (("voltage", ~is_change), ("voltage_change", is_change)):
+        lowest_pu, highest_pu = np.where(is_selected, limits_pu, [[-np.inf], [np.inf]]).compress(active, axis=1)
+        findings.check_bounds(names, quantity, solution.voltage_pu[active], (lowest_pu, highest_pu), "pu")
 
     names = Elements(buses.number, "bus.")
     findings.check_errors(names, "out_of_service", solution.voltage_pu * ~active, TOLERANCE_PU, "pu")

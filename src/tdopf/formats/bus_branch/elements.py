@@ -103,6 +103,7 @@ class Branch(Element):
     injection_ids: tuple[str, ...] = ()  # Those on its side of its switches.
     tap_ratio: float = 1.0
     shift_deg: float = 0.0
+    is_transformer: bool = False
     max_rating_mva: float = math.inf
     can_close: bool = True  # False for an open branch that would be misrepresented in service.
 

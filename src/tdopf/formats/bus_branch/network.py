@@ -23,6 +23,7 @@ from tdopf.formats.bus_branch.elements import (
 from tdopf.model.arrays import BoolArray, IndexArray, omit_if_unlimited
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
+from tdopf.model.grid import ModelNames
 from tdopf.model.transmission import (
     Branches,
     Buses,
@@ -62,9 +63,20 @@ class ConvertedModel:
     warnings: list[str]
     open_bay_elements: tuple[str, ...] = ()  # As in GridHeader.
     movable_position_elements: tuple[str, ...] = ()  # Likewise.
+    is_transformer: BoolArray | None = None  # Likewise.
 
     def select_names(self, class_name: str) -> list[ElementName]:
         return [name for name in self.names if name.element.startswith(f"{class_name}.")]
+
+    def collect_names(self) -> dict[str, ModelNames]:
+        """Return ``GridHeader.model_names``. A bus of several parts has the names of the first."""
+        first_names: dict[str, dict[str, ElementName]] = defaultdict(dict)
+        for each in self.names:
+            first_names[each.element.partition(".")[0]].setdefault(each.element, each)
+        return {
+            kind: ModelNames(tuple(row.name or row.id for row in rows.values()), tuple(row.id for row in rows.values()))
+            for kind, rows in first_names.items()
+        }
 
 
 def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> ConvertedModel:
@@ -103,7 +115,9 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
         ("dcline", elements.dc_lines),
     ):
         names += _list_row_names(class_name, rows)
-    return ConvertedModel(network, names, [item.requires_cost for item in elements.generators], elements.warnings)
+    requires_cost = [item.requires_cost for item in elements.generators]
+    is_transformer = _collect_field(elements.branches, "is_transformer", bool)
+    return ConvertedModel(network, names, requires_cost, elements.warnings, is_transformer=is_transformer)
 
 
 def _list_row_names(class_name: str, rows: Sequence[Element]) -> list[ElementName]:

@@ -68,5 +68,7 @@ def _can_add_loads(names: list[str], cells: FloatArray) -> bool:
 
 def _combine_cells(name: str, values: FloatArray) -> float:
     """Powers add, and the tightest voltage limits apply."""
-    operation = {"p_mw": np.add, "q_mvar": np.add, "voltage_max_pu": np.fmin}.get(name, np.fmax)
+    operation = {"p_mw": np.add, "q_mvar": np.add, "voltage_max_pu": np.fmin, "max_voltage_change_pu": np.fmin}.get(
+        name, np.fmax
+    )
     return float(operation.reduce(values))

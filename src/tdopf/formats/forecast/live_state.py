@@ -1,6 +1,7 @@
-"""The state that a forecast gives to generators' minima, DC lines, transformers and shunts of the transmission network.
+"""The state that a forecast gives to generators' minima, DC lines, transformers, shunts and bus voltages.
 
-``values`` has each column per target of that network. A class's row, such as ``shunt.*``, is in each of its elements.
+``values`` has each column per target of the transmission network. A class's row, such as ``shunt.*``, is in each of
+its elements.
 """
 
 from dataclasses import replace
@@ -10,9 +11,11 @@ import numpy as np
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.element_index import ElementClass, select_class_columns
-from tdopf.model.forecast import override_values
-from tdopf.model.grid import GridHeader
-from tdopf.model.transmission import DcLines, TransmissionNetwork
+from tdopf.model.forecast import Forecast, override_values
+from tdopf.model.grid import MIN_VOLTAGE_CHANGE_PU, GridHeader
+from tdopf.model.packed_arrays import pack_slices
+from tdopf.model.transmission import DcLines, TransmissionNetwork, find_bus_indices
+from tdopf.model.voltage_changes import apply_voltage_change_limits
 
 _RATIO_RANGE = (0.5, 2.0)  # Any other value is probably a tap position or a voltage.
 _MAX_SHIFT_DEG = 180.0
@@ -24,7 +27,8 @@ def apply_live_state(
 ) -> TransmissionNetwork:
     """``network`` must have the forecast's statuses and generator maxima."""
     network = _set_minima(network, select_class_columns(network, values, ElementClass.GEN), problems)
-    network = _set_taps(network, select_class_columns(network, values, ElementClass.BRANCH), problems)
+    _check_transformers(header, branch_columns := select_class_columns(network, values, ElementClass.BRANCH), problems)
+    network = _set_taps(network, branch_columns, problems)
     network = _set_shunts(header, network, select_class_columns(network, values, ElementClass.SHUNT), problems)
     if (lines := network.dc_lines) is None:
         return network
@@ -56,6 +60,64 @@ def _set_minima(
                 f"their unit's maximum of {unit.p_max_mw:g} MW"
             )
     return replace(network, generators=replace(generators, p_min_mw=p_min_mw))
+
+
+def _check_transformers(header: GridHeader, columns: dict[str, FloatArray], problems: ProblemList) -> None:
+    """A MATPOWER case does not tell a line from a transformer at its nominal ratio, so any branch of it is one."""
+    if not header.generator_labels:
+        return
+    is_transformer, reason = header.is_transformer, "it is no transformer"
+    if is_transformer is None:
+        branches, base_kv = header.transmission.branches, header.transmission.buses.base_kv
+        is_transformer = (base_kv[branches.from_index] != base_kv[branches.to_index]) | (branches.tap_ratio != 1)
+        is_transformer |= branches.shift_deg != 0
+        reason = (
+            "it seems to be a line; if it is a transformer, run grid add again, because an earlier release stored it"
+        )
+    for name in [name for name in ("setting", "shift_deg") if name in columns]:
+        problems.add_where(
+            ~np.isnan(columns[name]) & ~is_transformer,
+            lambda k, name: f"branch.{k + 1} ({header.branch_names[k]}) takes no {name}: {reason}",
+            name,
+        )
+
+
+def apply_measured_voltages(
+    forecast: Forecast, header: GridHeader, values: dict[str, FloatArray], problems: ProblemList
+) -> Forecast:
+    """Add the buses' measured voltages and limits of change. Raise ``InputError`` for invalid ones."""
+    if "measured_voltage_pu" not in values and "max_voltage_change_pu" not in values:
+        return forecast
+    buses, columns = forecast.transmission.buses, select_class_columns(forecast.transmission, values, ElementClass.BUS)
+    measured_pu, change_pu = (
+        columns.get(name, np.full(len(buses.number), np.nan))
+        for name in ("measured_voltage_pu", "max_voltage_change_pu")
+    )
+    lowest, highest = _RATIO_RANGE
+    problems.add_where(
+        (measured_pu != 0) & ((measured_pu < lowest) | (measured_pu > highest)),
+        lambda k: (
+            f"bus.{buses.number[k]}: measured_voltage_pu is {measured_pu[k]:g}; expected {lowest:g} to {highest:g} pu"
+        ),
+    )
+    problems.add_where(
+        change_pu < MIN_VOLTAGE_CHANGE_PU,
+        lambda k: (
+            f"bus.{buses.number[k]}: max_voltage_change_pu is {change_pu[k]:g}; "
+            f"expected at least {MIN_VOLTAGE_CHANGE_PU:g}"
+        ),
+    )
+    if header.settings.max_voltage_change_pu is None and not np.isnan(change_pu).all():
+        problems.add("max_voltage_change_pu needs that key in grid.toml, so that results pass on their voltages")
+    problems.raise_if_any()
+    feeders, feeder_pu = forecast.feeders, measured_pu[find_bus_indices(buses, header.feeder_bus_numbers)]
+    if "measured_p_mw" in feeders.columns and not np.isnan(feeder_pu).all():
+        starts = np.arange(len(feeders))
+        feeders = replace(
+            feeders, columns=feeders.columns | {"bus_voltage_pu": pack_slices(feeder_pu, starts, starts + 1)}
+        )
+    forecast = replace(forecast, feeders=feeders, measured_voltage_pu=measured_pu, max_voltage_change_pu=change_pu)
+    return apply_voltage_change_limits(forecast, header.settings)
 
 
 def _set_taps(

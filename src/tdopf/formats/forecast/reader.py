@@ -32,7 +32,7 @@ from tdopf.formats.forecast.limit_rows import (
     list_unchecked_overrides,
     raise_row_problems,
 )
-from tdopf.formats.forecast.live_state import apply_live_state
+from tdopf.formats.forecast.live_state import apply_live_state, apply_measured_voltages
 from tdopf.formats.forecast.names import (
     ResolvedRows,
     check_names,
@@ -262,6 +262,7 @@ def _resolve_interval(
     forecast = Forecast(
         network, feeders, warnings=tuple(warnings), requires_ramp_origins=not is_lenient, is_shut_down=is_shut_down
     )
+    forecast = apply_measured_voltages(forecast, header, values, ProblemList(source))
     if "measured_p_mw" not in values:
         return forecast
     measured_mw = values["measured_p_mw"][index.list_generator_targets() - index.transmission_start]
@@ -273,7 +274,9 @@ def _resolve_interval(
 def _refuse_version_4_values(
     network: TransmissionNetwork, values: dict[str, FloatArray], feeders: OverrideTable, source: str
 ) -> None:
-    new_columns = dict.fromkeys((ElementClass.GEN, ElementClass.BRANCH), (*VERSION_4_VALUE_COLUMNS, "setting"))
+    new_columns = dict.fromkeys(
+        (ElementClass.BUS, ElementClass.GEN, ElementClass.BRANCH), (*VERSION_4_VALUE_COLUMNS, "setting")
+    )
     problems = ProblemList(source)
     for kind in (*new_columns, ElementClass.DCLINE, ElementClass.SHUNT):
         for name, own_values in select_class_columns(network, values, kind).items():

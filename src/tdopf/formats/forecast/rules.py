@@ -52,6 +52,8 @@ VALUE_COLUMNS = {
     "q_mvar": ValueColumn("power", (*_LOADS, ElementClass.SHUNT), non_negative_classes=()),
     "p_min_mw": ValueColumn("p_min_mw", (ElementClass.GEN,), non_negative_classes=()),
     "measured_p_mw": ValueColumn("measured_p_mw", (*_SOURCES, ElementClass.LIMITS), non_negative_classes=()),
+    "measured_voltage_pu": ValueColumn("measured_voltage_pu", (ElementClass.BUS,), kind=ColumnKind.RATIO),
+    "max_voltage_change_pu": ValueColumn("max_voltage_change_pu", (ElementClass.BUS,), kind=ColumnKind.RATIO),
     "in_service": ValueColumn(
         "in_service",
         (*_SWITCHED_CLASSES, *_DERS, ElementClass.LIMITS),
@@ -176,6 +178,7 @@ def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIn
     yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
     for name in ("measured_p_mw", "p_min_mw"):
         yield is_given[name] & is_class, f"{name} needs a named generator"
+    yield is_given["measured_voltage_pu"] & is_class, "measured_voltage_pu needs a named bus"
     for name in ("setting", "shift_deg"):
         yield is_given[name] & is_class & has_class((ElementClass.BRANCH,)), f"{name} needs a named branch"
     yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"

@@ -12,6 +12,7 @@ LENIENT_TABLE_VERSION = 2
 VERSION_4_VALUE_COLUMNS = (
     *("requirement_mw", "reserve_max_mw", "reserve_cost_per_mwh", "flow_min_mw", "flow_max_mw"),
     *("p_min_mw", "shift_deg", "charge_cost_per_mwh", "discharge_cost_per_mwh", "min_stored_kwh"),
+    *("measured_voltage_pu", "max_voltage_change_pu"),
 )
 # Version 1 ignored every other column.
 VERSION_1_VALUE_COLUMNS = (

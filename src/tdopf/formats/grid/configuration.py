@@ -13,6 +13,7 @@ from tdopf.model.branch_ratings import RATING_NAMES
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU
 from tdopf.model.emergency_limits import DEFAULT_OVERLOAD_PRICE_PER_MVAH, DEFAULT_VOLTAGE_PRICE_PER_PU_H
 from tdopf.model.errors import InputError
+from tdopf.model.grid import MIN_VOLTAGE_CHANGE_PU
 from tdopf.model.shortage import DEFAULT_LOST_LOAD_PRICE_PER_MWH, DEFAULT_RESERVE_PRICE_PER_MWH
 
 CONFIGURATION_FILE = "grid.toml"
@@ -88,6 +89,7 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     optimize_discrete_controls: bool = False
     max_tap_moves: _MoveCount | None = None
     max_capacitor_moves: _MoveCount | None = None
+    max_voltage_change_pu: Annotated[float, msgspec.Meta(ge=MIN_VOLTAGE_CHANGE_PU, le=1)] | None = None
     secondary_cost_scale: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 1.0
     emergency_limits: EmergencyLimitsConfiguration | None = None
     shortage: ShortageConfiguration | None = None

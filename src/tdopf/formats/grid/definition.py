@@ -25,15 +25,16 @@ from tdopf.formats.grid.shortage_warnings import list_shortage_warnings
 from tdopf.formats.grid.tables import Record
 from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes, list_joined_numbers
 from tdopf.formats.grid.voltage_levels import list_voltage_level_columns, read_voltage_levels
-from tdopf.formats.matpower.names import read_names
+from tdopf.formats.matpower.names import list_case_elements, read_names
 from tdopf.formats.matpower.reader import ImportedNetwork, convert_case
 from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.tables.reader import Column, Table, parse_table
 from tdopf.formats.text import decode_text
+from tdopf.model.arrays import BoolArray
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
-from tdopf.model.grid import GridHeader, GridSettings
+from tdopf.model.grid import GridHeader, GridSettings, ModelNames
 from tdopf.model.identifiers import (
     IDENTIFIER_FORMS,
     SwitchingState,
@@ -77,8 +78,8 @@ def read_grid_definition(path: Path | str, *, root: Path | None = None) -> GridD
 
 
 def list_element_names(path: Path | str) -> list[ElementName]:
-    """Return the identifiers and names that the grid's RAW or CGMES model has for each element."""
-    return _open_reader(path, None).convert_model().names
+    """Return the identifiers and names that the grid's transmission model has for each element."""
+    return _open_reader(path, None).list_names()
 
 
 def _open_reader(path: Path | str, root: Path | None) -> "_DefinitionReader":
@@ -119,6 +120,8 @@ class _DefinitionReader:
         self._open_bay_elements: tuple[str, ...] = ()
         self._movable_position_elements: tuple[str, ...] = ()
         self._labels: dict[str, tuple[str, ...]] = dict.fromkeys(_NAMED_MATRICES, ())
+        self._model_names: dict[str, ModelNames] = {}
+        self._is_transformer: BoolArray | None = None
 
     def read_definition(self) -> GridDefinition:
         configuration = self._configuration
@@ -176,11 +179,13 @@ class _DefinitionReader:
             joined_bus_numbers=self._joined_bus_numbers,
             open_bay_elements=self._open_bay_elements,
             movable_position_elements=self._movable_position_elements,
+            model_names=self._model_names,
+            is_transformer=self._is_transformer,
         )
         header = self._add_security(header)
         if (shortage := header.settings.shortage) is not None:
             self._warnings += list_shortage_warnings(shortage, network, self._configuration_path)
-        feeder_settings = replace(settings, generator_ramp_mw=None, shortage=None)
+        feeder_settings = replace(settings, generator_ramp_mw=None, shortage=None, max_voltage_change_pu=None)
         feeders = tuple(
             FeederDefinition(
                 parameters, self._tree, path, costs[parameters.name], held[parameters.name], feeder_settings
@@ -240,10 +245,13 @@ class _DefinitionReader:
                 raise InputError(f"{self._configuration_path}: {keys[0]} is only for a RAW or CGMES model")
             fields = evaluate_case(decode_text(self._tree.read_bytes(path)), path)
             imported = convert_case(fields, path)
-            return imported, {matrix: read_names(fields, matrix, path, self._warnings) for matrix in _NAMED_MATRICES}
+            names = {matrix: read_names(fields, matrix, path, self._warnings) for matrix in ("bus", *_NAMED_MATRICES)}
+            self._model_names = {kind: ModelNames(tuple(map(str.strip, own))) for kind, own in names.items() if own}
+            return imported, names
         if configuration.generator_costs is None:
             raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
         model = self.convert_model()
+        self._model_names, self._is_transformer = model.collect_names(), model.is_transformer
         self._open_bay_elements = model.open_bay_elements
         self._movable_position_elements = model.movable_position_elements
         costs = self._read_table(configuration.generator_costs, list_cost_columns(model))
@@ -254,6 +262,13 @@ class _DefinitionReader:
             # Free-text names often repeat, so that is no cause for a warning.
             self._labels[matrix] = select_usable_names([row.name for row in rows], path, warnings=[])
         return ImportedNetwork(network, tuple(f"{path}: {warning}" for warning in model.warnings)), names
+
+    def list_names(self) -> list[ElementName]:
+        path = self._add_source(self._configuration.transmission)
+        if is_raw_or_cgmes(path):
+            return self.convert_model().names
+        (network, _), names = self._import_network(path)
+        return list_case_elements(network, names)
 
     def convert_model(self) -> ConvertedModel:
         configuration, numbers = self._configuration, None
@@ -384,7 +399,13 @@ class _DefinitionReader:
         return find_row
 
     def _read_settings(self, network: TransmissionNetwork | None) -> GridSettings:
-        keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves", "secondary_cost_scale")
+        keys: tuple[str, ...] = (
+            "optimize_discrete_controls",
+            "max_tap_moves",
+            "max_capacitor_moves",
+            "secondary_cost_scale",
+        )
+        keys += ("max_voltage_change_pu",)
         values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
         if limits := self._configuration.emergency_limits:
             values["emergency_limits"] = EmergencyLimits(**structs.asdict(limits))

@@ -24,8 +24,6 @@ def convert_model_file(
     data: bytes, source: str, bus_numbers: Table | None = None, voltage_limits_pu: Interval | None = None
 ) -> ConvertedModel:
     """Convert ``data``, whose format the suffix of ``source`` gives."""
-    if not is_raw_or_cgmes(source):
-        raise InputError(f"{source}: expected a RAW (.raw) or CGMES (.zip) model; a MATPOWER case has no identifiers")
     numbers = {} if bus_numbers is None else read_bus_numbers(bus_numbers)
     task = ConversionTask(data, numbers, voltage_limits_pu or _DEFAULT_LIMITS_PU)
     try:

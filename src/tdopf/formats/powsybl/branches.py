@@ -23,6 +23,7 @@ class Link:
     ends: tuple[Bus, Bus]
     is_connected: tuple[bool, bool]
     nominal_kv: tuple[float, float]  # Of the element's own ends. Another line may give a boundary point its base.
+    is_transformer: bool = False
 
     def convert_to_branch(self, values: BranchValues, can_close: bool, reactor_siemens: list[complex]) -> Branch:
         """Return the branch, unrated. If only one end is connected, its bus gets the admittance instead.
@@ -57,6 +58,7 @@ class Link:
             bus_shunts_mva=(bus_shunts_mva[0], bus_shunts_mva[1]),
             tap_ratio=second.base_kv / (abs(values.ratio) * first.base_kv),
             shift_deg=0.0 - math.degrees(cmath.phase(values.ratio)),
+            is_transformer=self.is_transformer,
             can_close=can_close,
         )
 
@@ -101,11 +103,11 @@ def list_branches(network: Any, buses: BusTable, archive: Archive, siemens: dict
 
 def _list_links(network: Any, buses: BusTable) -> Iterator[Link]:
     """Yield the lines, then the transformers."""
-    for table in (network.get_lines(all_attributes=True), network.get_2_windings_transformers(all_attributes=True)):
-        for element in table.itertuples():
+    for get_table, is_transformer in ((network.get_lines, False), (network.get_2_windings_transformers, True)):
+        for element in get_table(all_attributes=True).itertuples():
             ends = buses.get_bus(element, "1"), buses.get_bus(element, "2")
             is_connected = buses.is_connected(element, "1"), buses.is_connected(element, "2")
-            yield Link(element, ends, is_connected, (ends[0].base_kv, ends[1].base_kv))
+            yield Link(element, ends, is_connected, (ends[0].base_kv, ends[1].base_kv), is_transformer)
 
 
 def _list_boundary_links(network: Any, buses: BusTable, archive: Archive) -> Iterator[Link]:

@@ -46,6 +46,7 @@ def _convert_two_windings(record: Record, context: Context) -> Transformer:
         ratings=parse_ratings(first_winding, context.file.has_transformer_currents),
         tap_ratio=_compute_ratio(record, first_winding, first) / second_ratio,
         shift_deg=first_winding.parse_number("ANG"),
+        is_transformer=True,
         line_number=record.line_number,
     )
     return Transformer([branch])
@@ -70,6 +71,7 @@ def _convert_three_windings(record: Record, context: Context) -> Transformer:
             ratings=parse_ratings(winding, context.file.has_transformer_currents, has_star_point=True),
             tap_ratio=_compute_ratio(record, winding, bus),
             shift_deg=winding.parse_number("ANG"),
+            is_transformer=True,
             line_number=winding.line_number,
         )
         for index, (bus, winding) in enumerate(zip(ends, record.children[1:], strict=True))

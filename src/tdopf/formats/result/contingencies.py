@@ -7,7 +7,9 @@ import pyarrow as pa
 from msgspec import Struct, convert
 
 from tdopf.formats.result.encoding import encode_table
+from tdopf.formats.result.names import add_names
 from tdopf.model.contingency import OutageResult, OutageStatus
+from tdopf.model.grid import GridHeader
 from tdopf.model.result_tables import SECURITY_LIMITS, SECURITY_OUTAGES, SECURITY_VIOLATIONS
 
 OUTAGES_FILE = "outages.parquet"
@@ -56,7 +58,7 @@ class ContingencyReport(Struct, frozen=True, tag_field="format", tag="contingenc
     reason: str | None = None
 
 
-def create_report(results: Sequence[OutageResult], seconds: float) -> ContingencyReport:
+def create_report(header: GridHeader, results: Sequence[OutageResult], seconds: float) -> ContingencyReport:
     """Order the outages by status and then by lost load, and the violations by severity."""
     outages = sorted(results, key=lambda result: (_STATUS_ORDER.index(result.status), -result.lost_load_mw))
     pairs = [(result.outage, violation) for result in results for violation in result.violations]
@@ -72,7 +74,9 @@ def create_report(results: Sequence[OutageResult], seconds: float) -> Contingenc
         seconds=seconds,
     )
     tables = {OUTAGES_FILE: _build_columns(outages, _OUTAGE_TYPES), VIOLATIONS_FILE: violations}
-    return ContingencyReport(summary, {name: encode_table(pa.table(columns)) for name, columns in tables.items()})
+    return ContingencyReport(
+        summary, {name: add_names(header, encode_table(pa.table(columns))) for name, columns in tables.items()}
+    )
 
 
 def convert_security_report(summary: Mapping[str, Any], files: Mapping[str, bytes]) -> ContingencyReport:

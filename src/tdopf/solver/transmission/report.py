@@ -12,6 +12,7 @@ from tdopf.model.converter_limits import compute_lowest_voltages
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
+from tdopf.model.voltage_changes import find_change_limits
 from tdopf.solver.transmission.constraints.family import SoftFamily, Violation
 from tdopf.solver.transmission.constraints.reserves import ReserveAwards
 from tdopf.solver.transmission.constraints.shedding import LoadShedding
@@ -122,9 +123,10 @@ def _create_balance_row(point: MasterPoint, row: int, deficit_pu: float) -> Viol
 def _describe_voltage_limit(point: MasterPoint, bus: int) -> str:
     buses = point.problem.network.buses
     lowest_pu = compute_lowest_voltages(buses, point.problem.network.dc_lines)
-    for name, limit in (("minimum", lowest_pu[bus]), ("maximum", buses.voltage_max_pu[bus])):
+    limits_pu, is_change = (lowest_pu[bus], buses.voltage_max_pu[bus]), find_change_limits(buses)[:, bus]
+    for name, limit, is_of_change in zip(("minimum", "maximum"), limits_pu, is_change, strict=True):
         if abs(point.iterate.voltage[bus] - limit) < 1e-4:
-            return f", with the voltage at its {name} of {limit:g} pu"
+            return f", with the voltage at its {name} of {limit:g} pu" + " (max_voltage_change_pu)" * bool(is_of_change)
     return ""
 
 

@@ -99,7 +99,8 @@ class ScreeningRunner:
             findings = (await asyncio.to_thread(pool.screen_outages, point, query, False)).findings
         await self._services.priority.wait_for_forecasts()
         results = await asyncio.to_thread(list_outage_results, point, findings)
-        return await asyncio.to_thread(create_report, results, time.monotonic() - start_time)
+        header = (await self._inputs.load_model(case.model)).header
+        return await asyncio.to_thread(create_report, header, results, time.monotonic() - start_time)
 
     async def _load_operating_point(self, case: CaseRecord) -> OperatingPoint:
         header = (await self._inputs.load_model(case.model)).header
