@@ -7,9 +7,11 @@
     PYTHONPATH=OTHER_CHECKOUT/src python -m benchmarks.real_day
 
 The as-found day has the feeders' own ratings, 0.95-1.05 pu, emergency limits, load shedding, six more utility models,
-a line outage and a generator trip. The secure day adds N-1 security, a reserve and interface limits. A result that
-falls back to a dispatch without security, or has an unpriced overload, counts as infinite latency. For the costs and
-the outages without a power flow of the plain optimum, run the day with --local --screen instead of --security.
+a line outage and a generator trip. The secure day adds N-1 security, a reserve, interface limits and one hour of
+look-ahead, and enters midnight from the evening before. Advisory intervals have forecast errors, and foresee no trip.
+A result that falls back to a dispatch without security or without its plan, or has an unpriced overload, counts as
+infinite latency. For the costs and the outages without a power flow of the plain optimum, run the day with --local
+--screen instead of --security.
 
 Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
 after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
@@ -38,6 +40,7 @@ from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealD
 
 _GRID_OPTIONS = ("feeders", "case", "seed", "load_floor", "secondary_cost_scale", "month")
 _MAX_LISTED_FAILURES, _MAX_REASON_LENGTH = 6, 130
+_SECURE_LOOK_AHEAD_MINUTES, _SECURE_LEAD_IN_HOURS = 60, 3.0
 # Whether the preceding interval and the present one shed load.
 _SHORTAGE_STEPS = {"new": (False, True), "continuing": (True, True), "ended": (True, False)}
 
@@ -53,11 +56,14 @@ class Sample:
     operations: dict[str, int] = field(default_factory=dict)
     phase_seconds: dict[str, float] = field(default_factory=dict)
     unpriced_counts: dict[str, int] | None = None  # Of the violations after outages, by unit.
+    lacks_plan: bool = False  # It has advisory intervals, but was published without a plan.
+    stored_mwh: float = 0.0  # In all batteries, after the interval.
+    is_lead_in: bool = False  # It only leads to the measured intervals.
 
     @property
     def latency_seconds(self) -> float:
         is_whole = self.summary and not security.is_fallback(self.summary) and "MVA" not in (self.unpriced_counts or ())
-        return self.elapsed_seconds if is_whole else math.inf
+        return self.elapsed_seconds if is_whole and not self.lacks_plan else math.inf
 
     @property
     def iteration_count(self) -> float:
@@ -97,11 +103,18 @@ def open_driver(directory: Path, options: argparse.Namespace) -> AbstractContext
     return cluster.open_driver(directory, options.processes, options.set)
 
 
-def run_intervals(driver: Any, day: RealDay, indices: range) -> Iterator[Sample]:
+def run_intervals(
+    driver: Any,
+    day: RealDay,
+    indices: range,
+    look_ahead_minutes: int = 0,
+    error_scale: float = 1.0,
+    lead_in_count: int = 0,
+) -> Iterator[Sample]:
     devices, is_cold = DeviceCounter(), True
-    for index in indices:
+    for index in range(indices.start - lead_in_count, indices.stop):
         forecast_time = format_forecast_time(index)
-        outcome = driver.solve_forecast(day.encode_forecast(index), forecast_time)
+        outcome = driver.solve_forecast(day.encode_forecast(index, look_ahead_minutes, error_scale), forecast_time)
         sample = Sample(forecast_time[11:16], is_cold, outcome.elapsed_seconds, outcome.core_seconds, outcome.reason)
         if outcome.files:
             is_cold = False
@@ -109,7 +122,9 @@ def run_intervals(driver: Any, day: RealDay, indices: range) -> Iterator[Sample]
             sample.summary = json.loads(outcome.files["summary.json"])
             sample.unpriced_counts = security.count_unpriced_violations(outcome.files)
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
+            sample.lacks_plan = sample.summary.get("look_ahead_minutes", 0) < look_ahead_minutes
             day.advance_storage(outcome.files["ders.parquet"])
+        sample.stored_mwh, sample.is_lead_in = day.stored_kwh.sum() / 1e3, index < indices.start
         print(format_sample(sample), flush=True)
         yield sample
 
@@ -120,6 +135,8 @@ def format_sample(sample: Sample) -> str:
         f"{'warm' if sample.summary['warm_started'] else 'cold'} {sample.summary['objective']:14.2f} $/h  "
         f"{sample.operations.get('tap steps', 0)} tap steps  {' '.join(sample.summary['solve_path'])}"
     )
+    if sample.lacks_plan:
+        details += "  " + next(text for text in sample.summary["warnings"] if "plan" in text)[: 2 * _MAX_REASON_LENGTH]
     if sample.unserved_mw:
         details += f"  {sample.unserved_mw:.2f} MW shed"
     if counts := sample.summary.get("security_details"):
@@ -134,7 +151,18 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
     published = [sample for sample in samples if sample.summary]
     infeasible_count = sum("infeasible:" in sample.reason for sample in samples)
     counts = {"submitted": len(samples), "published": len(published), "called infeasible": infeasible_count}
+    if any(
+        sample.lacks_plan or sample.summary["look_ahead_minutes"]
+        for sample in published
+        if "look_ahead_minutes" in sample.summary
+    ):
+        counts["without their plan"] = sum(sample.lacks_plan for sample in published)
     report: dict[str, Any] = {"forecasts": counts}
+    report["cost, $"] = {
+        name: sum(sample.summary.get(name, 0.0) for sample in published) / INTERVALS_PER_HOUR
+        for name in ("objective", "penalty_cost")
+    }
+    report["stored MWh at the end"] = samples[-1].stored_mwh
     for kind, group in (("warm", warm), ("cold", cold)):
         report[f"{kind} latency, s"] = summarize_values(sample.latency_seconds for sample in group)
         report[f"{kind} iterations"] = summarize_values(sample.iteration_count for sample in group)
@@ -178,7 +206,14 @@ def main() -> None:
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--as-found", action="store_true", help="run the as-found day")
     parser.add_argument("--without-shortage", action="store_true", help="omit the as-found day's [shortage]")
-    parser.add_argument("--secure", action="store_true", help="--as-found --security --reserves --interfaces")
+    parser.add_argument(
+        "--secure",
+        action="store_true",
+        help="--as-found --security --reserves --interfaces --look-ahead 60, and from midnight --lead-in 3",
+    )
+    parser.add_argument("--look-ahead", type=int, metavar="MINUTES", help="the horizon of the advisory intervals")
+    parser.add_argument("--forecast-error", type=float, default=1.0, metavar="SCALE", help="of those; 0 is exact")
+    parser.add_argument("--lead-in", type=float, metavar="HOURS", help="start this much earlier; reported apart")
     parser.add_argument("--security", action="store_true", help="secure every branch and generator outage")
     parser.add_argument("--screen", action="store_true", help="with --local: report the excesses of an unsecured day")
     parser.add_argument("--reserves", action="store_true", help="hold spinning reserve for the largest unit")
@@ -197,6 +232,8 @@ def main() -> None:
     options = parser.parse_args()
     if options.secure:
         options.as_found = options.security = options.reserves = options.interfaces = True
+    if options.look_ahead is None:
+        options.look_ahead = _SECURE_LOOK_AHEAD_MINUTES * options.secure
     if options.screen and (options.security or not options.local):
         parser.error("--screen needs --local, and excludes --security and --secure")
 
@@ -206,11 +243,19 @@ def main() -> None:
         if not (directory / "grid.toml").exists():
             write_grid(directory, options)
         for indices in options.hours:
+            default_hours = _SECURE_LEAD_IN_HOURS * (options.secure and indices.start == 0)
+            lead_in_count = round(INTERVALS_PER_HOUR * (default_hours if options.lead_in is None else options.lead_in))
             with open_driver(directory, options) as driver:
-                samples += run_intervals(driver, RealDay(directory), indices)
+                day = RealDay(directory)
+                samples += run_intervals(
+                    driver, day, indices, options.look_ahead, options.forecast_error, lead_in_count
+                )
     print()
     print_failures(samples)
-    print_report(summarize_samples(samples), samples, options.json)
+    report = summarize_samples([sample for sample in samples if not sample.is_lead_in])
+    if lead_in := [sample for sample in samples if sample.is_lead_in]:
+        report["lead-in"] = summarize_samples(lead_in)["forecasts"]
+    print_report(report, samples, options.json)
     sys.exit(not all(sample.summary for sample in samples))
 
 

@@ -6,6 +6,8 @@ This module imports nothing from tdopf, so that it can drive any version of it.
 import io
 import json
 from dataclasses import asdict, dataclass, field
+from datetime import datetime, timedelta
+from itertools import pairwise
 
 import numpy as np
 import pandas as pd
@@ -36,6 +38,11 @@ _SUNRISE_HOUR, _SUNSET_HOUR = 6.0, 19.5
 _WIND_OFFER_PER_MWH = -15.0
 # Each feeder's load and cloud cover follow their own first-order autoregressive process.
 _NOISE_CORRELATION, _LOAD_NOISE, _CLOUD_NOISE = 0.9, 0.003, 0.03
+_ADVISORY_OFFSETS = (1, 2, 4, 8, 12, 24, 36)  # In intervals.
+# The standard deviations, one hour ahead, of the relative errors of all load, of all wind and of all irradiance. They
+# grow with the root of the lead time, and are correlated from one forecast to the next.
+_FORECAST_ERRORS = np.array([0.02, 0.06, 0.08])
+_MIDNIGHT = datetime.fromisoformat("2026-06-21T00:00:00Z")
 
 
 @dataclass(frozen=True)
@@ -64,30 +71,46 @@ class RealDay:
         self._basis = basis = DayBasis(**json.loads((grid_directory / _BASIS_FILE).read_text()))
         self._capacity_kwh = pd.Series(basis.battery_kwh, dtype=float)
         self.stored_kwh = BATTERY_INITIAL_FRACTION * self._capacity_kwh
-        self._noise = np.random.default_rng([basis.seed, 1]).normal(size=(INTERVAL_COUNT, 2, len(basis.battery_kwh)))
-        for index in range(1, INTERVAL_COUNT):
-            self._noise[index] += _NOISE_CORRELATION * self._noise[index - 1]
+        self._noise = _draw_noise([basis.seed, 1], (2, len(basis.battery_kwh)))
+        self._errors = np.sqrt(1 - _NOISE_CORRELATION**2) * _FORECAST_ERRORS * _draw_noise([basis.seed, 2], (3,))
 
-    def encode_forecast(self, index):
-        """Return the Parquet table of interval ``index``, which counts from midnight."""
-        basis, feeders = self._basis, self._capacity_kwh.index
-        evaluate_conditions = _look_up_series if basis.scale_series else _evaluate_profiles
-        transmission_rows, load, irradiance = evaluate_conditions(basis, index)
-        load_noise, cloud_noise = self._noise[index]
-        feeder_load = load * (1 + _LOAD_NOISE * load_noise)
-        feeder_irradiance = irradiance * (1 - _CLOUD_NOISE * abs(cloud_noise)).clip(0)
+    def encode_forecast(self, index, look_ahead_minutes=0, error_scale=1.0):
+        """Return the Parquet table of interval ``index``, which counts from midnight. Every day is the same.
+
+        The advisory intervals have ``error_scale`` times the forecast errors, and foresee no change of the outages.
+        """
+        index %= INTERVAL_COUNT
         row_groups = (
-            *transmission_rows,
-            {"feeder": feeders, "element": "load.*", "scale": feeder_load},
-            {"feeder": feeders, "element": "pvsystem.*", "scale": feeder_irradiance},
-            {"feeder": feeders, "element": BATTERY_ELEMENT, "stored_kwh": self.stored_kwh.to_numpy()},
+            *self._list_power_rows(index, index),
+            {"feeder": self._capacity_kwh.index, "element": BATTERY_ELEMENT, "stored_kwh": self.stored_kwh.to_numpy()},
             *(
                 {"element": [element], "in_service": False}
-                for element, (start, stop) in basis.outages.items()
+                for element, (start, stop) in self._basis.outages.items()
                 if start <= index < stop
             ),
         )
-        return pd.concat(map(pd.DataFrame, row_groups)).to_parquet(index=False)
+        frames = list(map(pd.DataFrame, row_groups))
+        for start, stop in pairwise(list_advisory_bounds(look_ahead_minutes)):
+            errors = error_scale * self._errors[index] * np.sqrt(start / INTERVALS_PER_HOUR)
+            groups = [self._list_power_rows(index, index + offset, errors) for offset in range(start, stop)]
+            for parts in zip(*groups, strict=True):
+                mean = {"scale": np.mean([part["scale"] for part in parts], axis=0)}
+                frames.append(pd.DataFrame(parts[0] | mean | {"offset_minutes": start * 60 / INTERVALS_PER_HOUR}))
+        return pd.concat(frames).to_parquet(index=False)
+
+    def _list_power_rows(self, present_index, index, errors=(0.0, 0.0, 0.0)):
+        """Return the groups of rows of interval ``index``, as they are forecast at ``present_index``."""
+        basis, feeders = self._basis, self._capacity_kwh.index
+        evaluate_conditions = _look_up_series if basis.scale_series else _evaluate_profiles
+        transmission_rows, load, irradiance = evaluate_conditions(basis, index % INTERVAL_COUNT, errors)
+        load_noise, cloud_noise = self._noise[present_index]
+        load_noise = load_noise * _NOISE_CORRELATION ** (index - present_index)
+        feeder_irradiance = irradiance * (1 - _CLOUD_NOISE * abs(cloud_noise)).clip(0)
+        return (
+            *transmission_rows,
+            {"feeder": feeders, "element": "load.*", "scale": load * (1 + _LOAD_NOISE * load_noise)},
+            {"feeder": feeders, "element": "pvsystem.*", "scale": feeder_irradiance},
+        )
 
     def advance_storage(self, ders_file):
         """Run the batteries for one interval at the setpoints in ``ders_file``, the bytes of a ders.parquet."""
@@ -98,15 +121,35 @@ class RealDay:
 
 
 def format_forecast_time(index):
-    hour, interval = divmod(index, INTERVALS_PER_HOUR)
-    return f"2026-06-21T{hour:02d}:{interval * 60 // INTERVALS_PER_HOUR:02d}:00Z"
+    return f"{_MIDNIGHT + timedelta(hours=1) * index / INTERVALS_PER_HOUR:%Y-%m-%dT%H:%M:%SZ}"
 
 
-def _evaluate_profiles(basis, index):
+def list_advisory_bounds(look_ahead_minutes):
+    """Return the interval at which each advisory one starts, and the horizon's end; nothing without a look-ahead.
+
+    The last two have equal lengths, since a forecast's last interval lasts as long as its predecessor.
+    """
+    if not (end := look_ahead_minutes * INTERVALS_PER_HOUR // 60):
+        return []
+    *starts, _ = (offset for offset in (0, *_ADVISORY_OFFSETS) if offset < end)
+    if (end - starts[-1]) % 2:
+        raise ValueError(f"look_ahead_minutes is {look_ahead_minutes}; expected 10, 15, or a multiple of 10")
+    return [*starts[1:], (starts[-1] + end) // 2, end]
+
+
+def _draw_noise(seed, shape):
+    noise = np.random.default_rng(seed).normal(size=(INTERVAL_COUNT, *shape))
+    for index in range(1, INTERVAL_COUNT):
+        noise[index] += _NOISE_CORRELATION * noise[index - 1]
+    return noise
+
+
+def _evaluate_profiles(basis, index, errors):
     """Return the transmission network's groups of rows, the feeders' fraction of their peak, and the irradiance."""
     hour = index / INTERVALS_PER_HOUR
     load, wind = _interpolate_profile(_LOAD_BY_HOUR, hour), _interpolate_profile(_WIND_BY_HOUR, hour)
-    irradiance = _compute_irradiance(hour)
+    load, wind, irradiance = np.array([load, wind, _compute_irradiance(hour)]) * np.add(1, errors)
+    wind, irradiance = min(wind, 1.0), min(irradiance, 1.0)
     row_groups = (
         {"element": ["bus.*"], "scale": basis.load_floor + (1 - basis.load_floor) * load},
         {"element": basis.solar_elements, "scale": irradiance, "cost_per_mwh": 0.0},
@@ -115,9 +158,15 @@ def _evaluate_profiles(basis, index):
     return row_groups, load / max(_LOAD_BY_HOUR.values()), irradiance
 
 
-def _look_up_series(basis, index):
-    rows = {"element": list(basis.scale_series), "scale": [series[index] for series in basis.scale_series.values()]}
-    return (rows,), basis.feeder_load_series[index], basis.irradiance_series[index]
+def _look_up_series(basis, index, errors):
+    """The series do not tell wind from sun, so all generators have the error of the wind."""
+    load_factor, wind_factor, irradiance_factor = np.add(1, errors)
+    scales = [
+        series[index] * (wind_factor if element.startswith("gen.") else load_factor)
+        for element, series in basis.scale_series.items()
+    ]
+    rows = {"element": list(basis.scale_series), "scale": scales}
+    return (rows,), load_factor * basis.feeder_load_series[index], irradiance_factor * basis.irradiance_series[index]
 
 
 def _interpolate_profile(profile, hour):

@@ -65,6 +65,7 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
         "Reserve shortfall": f"{summary.reserve_shortfall_mw:,.3f} MW" if summary.reserve_shortfall_mw else None,
         "Degraded": _describe_degradation(summary),
         "Security": describe_security(summary),
+        "Look-ahead": f"{summary.look_ahead_minutes:g} minutes" if summary.look_ahead_minutes else None,
         "Objective": f"{summary.objective:,.2f} $/h",
         "Penalty cost": f"{summary.penalty_cost:,.2f} $/h" if summary.penalty_cost else None,
         "Secondary cost": f"{summary.secondary_cost:,.2f} $/h",

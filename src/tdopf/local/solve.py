@@ -2,24 +2,29 @@
 
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from datetime import datetime
 from functools import cached_property
-from typing import Any
+from typing import Any, TypeVar
 
 from tdopf.cpu import count_cores
 from tdopf.formats.forecast.initial_state import resolve_initial_state
-from tdopf.local.pool import LocalPool
+from tdopf.local.pool import LocalPool, ProcessLostError
 from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import GridIndex, index_grid
-from tdopf.model.forecast import Forecast, create_empty_forecast
+from tdopf.model.forecast import Forecast, OverrideTable, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
-from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state, record_elapsed_time
+from tdopf.results.lifecycle import Case, CaseIdentity, derive_initial_state, record_elapsed_time
+from tdopf.results.look_ahead.policy import PathObserver, PlanState, SolvedCase, execute_case
+from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import load_result_kernels
+from tdopf.results.screening import ScreeningPool
 from tdopf.solver.interface import IterationReport
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.warmup import load_kernels
+
+T = TypeVar("T")
 
 
 class LocalSolver(LocalPool):
@@ -38,8 +43,9 @@ class LocalSolver(LocalPool):
         super().__init__(grid, process_count, options)
         self._grid = grid
         self.screening_pool = LocalScreeningPool(process_count or count_cores())
-        self._solve_ids = itertools.count(1)
+        self.solve_ids = itertools.count(1)
         self.warm_start: bytes | None = None  # Set it to None to make the next solve cold.
+        self.plan_state: PlanState | None = None
         self.initial_state = initial_state  # Set it to None to make the next case independent of the last result.
         self._origin_time: datetime | None = None  # The forecast time of the last result.
 
@@ -57,25 +63,78 @@ class LocalSolver(LocalPool):
         observe_iteration: Callable[[IterationReport], None] | None = None,
     ) -> dict[str, bytes]:
         """Return the verified result's files, or raise ``SolveError`` and leave the next case unaffected."""
-        header, solve_id = self._grid.header, next(self._solve_ids)
+        header = self._grid.header
         identity = CaseIdentity(model_digest, forecast_digest, forecast_time)
         case_time = parse_time(forecast_time) if forecast_time else None
         initial_state = record_elapsed_time(header.settings, self.initial_state, self._origin_time, case_time)
-        resolved_state = resolve_initial_state(self.index, initial_state) if initial_state else None
-        case = create_case(header, forecast or create_empty_forecast(header), resolved_state, identity)
-        case = case.attach_screening_pool(self.screening_pool)
-        start_time = time.perf_counter()
-        self.call_shards("begin_case", case.forecast.feeders)
-        master = case.solve_master(self, self.warm_start, observe_iteration, self.options)
-        solve_seconds = time.perf_counter() - start_time
-        base_mva = case.forecast.transmission.base_mva
-        finalized = self.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, solve_id)
-        feeder_results = [feeder_result for feeder_result, _ in finalized]
-        result = case.assemble_result(master, case.finalize_transmission(master), feeder_results, solve_seconds)
-        self.broadcast_call("adopt_warm_starts", solve_id)
-        self.warm_start, self.initial_state = master.warm_start, derive_initial_state(header.settings, result.files)
+        state = resolve_initial_state(self.index, initial_state) if initial_state else None
+        forecast, executor = forecast or create_empty_forecast(header), _Executor(self, observe_iteration)
+        previous = self.plan_state if self.warm_start else None
+        self.plan_state = _run_to_completion(execute_case(executor, self.index, forecast, state, identity, previous))
+        self.broadcast_call("adopt_warm_starts", executor.solve_id)
+        self.warm_start, self.initial_state = executor.warm_start, derive_initial_state(header.settings, executor.files)
         self._origin_time = case_time
-        return result.join_files(node_part for _, node_part in finalized)
+        return executor.files
+
+
+class _Executor:
+    """The ``CaseExecutor`` of one case. Its coroutines never suspend."""
+
+    def __init__(self, solver: LocalSolver, observe_iteration: Callable[[IterationReport], None] | None) -> None:
+        self._solver, self._observe_iteration, self._start_time = solver, observe_iteration, time.perf_counter()
+        self.screening_pool: ScreeningPool = solver.screening_pool
+        # Of the last call of solve_binding.
+        self.solve_id = 0
+        self.warm_start: bytes | None = None
+        self.files: dict[str, bytes] = {}
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return function()
+
+    def start_planning(self) -> None:
+        pass
+
+    def check_continuation(self) -> None:
+        pass
+
+    def is_interruption(self, error: Exception) -> bool:
+        return isinstance(error, ProcessLostError)
+
+    async def reduce_feeders(self, overrides: OverrideTable) -> list[ReducedFeeder]:
+        return self._solver.call_shards("reduce_feeders", overrides)
+
+    async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
+        return self._solve_case(case.attach_screening_pool(self.screening_pool), None, observe_path)[0]
+
+    async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
+        case = case.attach_screening_pool(self.screening_pool)
+        solved, node_parts, solve_seconds = self._solve_case(case, self._observe_iteration, observe_path)
+        transmission = case.finalize_transmission(solved.master)
+        result = case.assemble_result(solved.master, transmission, solved.feeder_results, solve_seconds)
+        self.warm_start, self.files = solved.master.warm_start, result.join_files(node_parts)
+        return solved
+
+    def _solve_case(
+        self, case: Case, observe_iteration: Callable[[IterationReport], None] | None, observe_path: PathObserver | None
+    ) -> tuple[SolvedCase, list[bytes], float]:
+        """Return the solution, the feeders' node parts, and the seconds until the master had converged."""
+        solver, self.solve_id = self._solver, next(self._solver.solve_ids)
+        solver.call_shards("begin_case", case.forecast.feeders)
+        master = case.solve_master(solver, solver.warm_start, observe_iteration, solver.options, observe_path)
+        solve_seconds = time.perf_counter() - self._start_time
+        base_mva = case.forecast.transmission.base_mva
+        finalized = solver.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, self.solve_id)
+        return SolvedCase(master, [result for result, _ in finalized]), [part for _, part in finalized], solve_seconds
+
+
+def _run_to_completion(coroutine: Coroutine[None, None, T]) -> T:
+    """Run a coroutine that never suspends. It needs no event loop, so the caller may be in one."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        value: T = stop.value
+        return value
+    raise RuntimeError("coroutine has suspended")
 
 
 def solve_grid(

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.formats.forecast.initial_state import apply_initial_state
+from tdopf.formats.forecast.initial_state import resolve_initial_state
 from tdopf.formats.forecast.reader import read_forecast_with_digest
 from tdopf.formats.grid.model_blobs import compute_grid_digest
 from tdopf.formats.result.decoding import (
@@ -57,14 +57,16 @@ def verify_result(
     """Check ``files`` against ``grid`` and ``forecast``. Raises ``InputError`` for a missing or unreadable file."""
     header = grid.header
     summary = decode_summary(files)
-    forecast = forecast or create_empty_forecast(header)
+    forecast, look_ahead_minutes = forecast or create_empty_forecast(header), 0.0
     if summary.get("degraded"):
         decode_named_table(files, VIOLATIONS_FILE, ())
     if summary.get("unserved_mw"):
         decode_named_table(files, SHEDDING.file_name, ())
     if INITIAL_STATE_FILE in files or summary.get("initial_state_digest"):
         decode_named_table(files, INITIAL_STATE_FILE, ())
-        forecast = apply_initial_state(forecast, index_grid(grid), files[INITIAL_STATE_FILE])
+        state = resolve_initial_state(index_grid(grid), files[INITIAL_STATE_FILE])
+        forecast = state.apply_to_forecast(forecast, header)
+        look_ahead_minutes = state.plan.look_ahead_minutes if state.plan else 0.0
     forecast = apply_energy_limits(forecast)
     network, transmission = forecast.transmission, decode_transmission_tables(files)
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
@@ -131,7 +133,7 @@ def verify_result(
         violations = verify_binding_limits(stated_limits, expected_limits)
         held_flags = decode_optional_columns(files, DEVICES.file_name, {"held": float}).get("held", ())
         excesses = collect_excesses(transmission_check, checks)
-        fields = summarize_degradation(report, excesses, shedding)
+        fields = summarize_degradation(report, excesses, shedding) | {"look_ahead_minutes": look_ahead_minutes}
         violations += verify_summary(summary, report, fields | {"held_device_count": int(np.count_nonzero(held_flags))})
         for table in [table for table in _PRICED_TABLES if table.file_name in files]:
             prices = decode_optional_columns(files, table.file_name, table.price_schema)

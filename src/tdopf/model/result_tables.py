@@ -21,6 +21,7 @@ class Origin(Enum):
     RELEASE_CHECK = auto()  # Each part's check lists its own rows, which ``tdopf verify`` recomputes.
     DERIVED = auto()  # It is computed on request, and a cluster does not store it.
     INPUT = auto()  # It is stored as the case received it, with the columns that it needs.
+    ADVISORY = auto()  # Neither the release check nor the digest covers it.
 
 
 @dataclass(frozen=True)
@@ -402,7 +403,42 @@ INITIAL_STATE = ResultTable(
     Origin.INPUT,
     (FEEDER_COLUMN, _ELEMENT),
     key=("feeder", "element"),
-    condition="The case took over state, or its interval is not five minutes.",
+    condition="The case took over state, has advisory intervals, or its interval is not five minutes.",
+)
+_PLAN_INTERVAL = (
+    ResultColumn("offset_minutes", float, "min", "The interval's start; 0 for the binding interval."),
+    ResultColumn("duration_minutes", float, "min", "The interval's length."),
+)
+PLAN = ResultTable(
+    "plan",
+    "Advisory, and not verified: the look-ahead schedule. Only the other tables have setpoints to carry out.",
+    Origin.ADVISORY,
+    (
+        *_PLAN_INTERVAL,
+        FEEDER_COLUMN,
+        ResultColumn("element", bytes, "", "gen.ROW, bus.NUMBER, a DER that stores energy, or feeder."),
+        ResultColumn("p_mw", float, "MW", "The delivered power; for a feeder, its draw."),
+        ResultColumn("stored_kwh", float, "kWh", "The energy at the interval's start, if any."),
+        ResultColumn("price_per_mwh", float, "$/MWh", "The price at the element's transmission bus."),
+    ),
+    key=("offset_minutes", "feeder", "element"),
+    condition="The case was solved with a plan, and is no replay.",
+)
+PLAN_TOTALS = ResultTable(
+    "plan_totals",
+    "Advisory, and not verified: the totals of each interval of the look-ahead plan.",
+    Origin.ADVISORY,
+    (
+        *_PLAN_INTERVAL,
+        ResultColumn("generation_mw", float, "MW", "The output of the transmission network's generators."),
+        ResultColumn("storage_mw", float, "MW", "The power that all batteries deliver; negative if they charge."),
+        ResultColumn("stored_mwh", float, "MWh", "Their energy at the interval's start."),
+        ResultColumn("unserved_mw", float, "MW", "The load that is shed."),
+        ResultColumn("price_per_mwh", float, "$/MWh", "The median of the buses' prices."),
+    ),
+    key=("offset_minutes",),
+    condition=PLAN.condition,
+    is_sparse=True,
 )
 
 # The digest takes the tables in this order, so existing ones must keep theirs.
@@ -425,6 +461,8 @@ RESULT_TABLES = (
     BRANCHES,
     PRICES,
     INITIAL_STATE,
+    PLAN,
+    PLAN_TOTALS,
 )
 TABLES_BY_NAME = {table.name: table for table in RESULT_TABLES}
 

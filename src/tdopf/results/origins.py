@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
+from tdopf.formats.forecast.initial_state import remove_plan_rows
 from tdopf.formats.forecast.stored_energy import has_stored_energy, list_unstated_energy
 from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import decode_table
@@ -11,8 +12,8 @@ from tdopf.model.forecast import Forecast, override_values
 
 
 def reuse_initial_state(index: GridIndex, initial_state: bytes) -> bytes | None:
-    """Return ``initial_state`` without its interval count, or None if it lacks origins that ``index`` needs."""
-    table, settings = decode_table(initial_state), index.header.settings
+    """Return ``initial_state`` without interval count and plan, or None if it lacks origins that ``index`` needs."""
+    table, settings = remove_plan_rows(decode_table(initial_state)), index.header.settings
     is_needed = {
         "p_mw": settings.generator_ramp_mw is not None,
         "setting": settings.optimize_discrete_controls and len(index.device_range) > 0,

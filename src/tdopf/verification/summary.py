@@ -37,7 +37,6 @@ def summarize_degradation(report: VerificationReport, excesses: Excesses, sheddi
         "reserve_shortfall_mw": report.reserve_shortfall_mw,
         "penalty_cost": report.penalty_cost,
         **report.describe_security(),
-        "look_ahead_minutes": 0,
     }
 
 

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from tdopf.cluster.coordinator.cases.runner import INTERRUPTIONS
+from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS
 from tdopf.cluster.coordinator.rounds.audit import AUDIT_FILE, AuditLog, RoundAudit
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 

@@ -81,6 +81,8 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     shedding_description: str | None = None  # What is shed, where and why.
     emergency_feeders: tuple[str, ...] = ()  # Of a published forecast. An older host may drop it.
     submitted_by: str | None = None  # The name of the token. An older host may drop it.
+    look_ahead_minutes: float = 0.0
+    has_plan_fallback: bool = False  # It has advisory intervals, but was solved without a plan.
 
     @property
     def sequence_time(self) -> datetime:

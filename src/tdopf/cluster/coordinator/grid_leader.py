@@ -11,9 +11,10 @@ from tdopf.cluster.catalog.errors import GridDeletedError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
+from tdopf.cluster.coordinator.cases.executor import TRANSIENT_ERRORS
 from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
-from tdopf.cluster.coordinator.cases.runner import TRANSIENT_ERRORS, CaseRunner
+from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.mirror_repair import repair_mirrors_forever
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError

@@ -15,6 +15,7 @@ from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
 from tdopf.model.violations import ViolatedLimits
+from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand
 from tdopf.solver.protocol import Reply
@@ -73,6 +74,10 @@ class DescribeViolations(Struct, frozen=True, tag=True):
     """Return the limits that each feeder exceeds."""
 
 
+class ReduceFeeders(Struct, frozen=True, tag=True):
+    """Return each feeder's totals for a plan. The attempt's overrides have the advisory intervals."""
+
+
 class Finalize(Struct, frozen=True, tag=True):
     """Encode and verify each feeder's result, and start to store its node part. Only a hedge waits for that to end.
 
@@ -89,7 +94,7 @@ class ConfirmStorage(Finalize, frozen=True, tag=True):
     """Reply once the node parts are stored. A worker that has not finalized these very feeders does that first."""
 
 
-Task = Prepare | Exchange | DescribeViolations | Finalize | ConfirmStorage
+Task = Prepare | Exchange | DescribeViolations | ReduceFeeders | Finalize | ConfirmStorage
 
 
 class FeederSetup(Struct, frozen=True, array_like=True):
@@ -149,6 +154,7 @@ class WorkReply(Struct, frozen=True, array_like=True):
     descriptions: tuple[ViolatedLimits, ...] = ()
     finalized: tuple[FinalizedFeeders, ...] = ()  # Consecutive groups of the requested feeders.
     machine_seconds: float = 0.0  # From a relay: the time until three quarters of its workers had replied.
+    reduced: tuple[ReducedFeeder, ...] = ()
 
 
 class RelayRequest(Struct, frozen=True, array_like=True):

@@ -50,6 +50,7 @@ def merge_replies(replies: Sequence[WorkReply], machine_seconds: float) -> WorkR
         tuple(chain.from_iterable(reply.descriptions for reply in replies)),
         tuple(chain.from_iterable(reply.finalized for reply in replies)),
         machine_seconds,
+        tuple(chain.from_iterable(reply.reduced for reply in replies)),
     )
 
 

@@ -25,6 +25,7 @@ from tdopf.cluster.protocol.work import (
     FinalizedFeeders,
     History,
     MissingStateError,
+    ReduceFeeders,
     Step,
     WorkReply,
     WorkRequest,
@@ -44,6 +45,7 @@ from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
 from tdopf.model.violations import ViolatedLimits
 from tdopf.results.lifecycle import CompiledFeeder, LoadedFeeder
+from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.warm_starts import WarmStart
 from tdopf.solver.interface import FeederCommand
@@ -134,6 +136,9 @@ class Session:
                 case DescribeViolations():
                     violations = await self._map_feeders(request, priority, _describe_violations)
                     return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(violations))
+                case ReduceFeeders():
+                    reduced = await self._map_feeders(request, priority, _reduce_feeder)
+                    return WorkReply(request.tag, _NO_ROWS, reduced=tuple(reduced))
                 case Finalize() as task:
                     groups = await self._finalize_feeders(request, task, priority)
                 case _:
@@ -315,6 +320,10 @@ def _can_answer(state_round: int, request: WorkRequest) -> bool:
 def _execute_exchange(round_number: int, command: FeederCommand, state: _FeederState, row: FloatArray) -> FloatArray:
     is_repeated = state.state_round == round_number
     return state.reply if is_repeated else state.execute_command(round_number, command, row)
+
+
+def _reduce_feeder(state: _FeederState, _row: FloatArray) -> ReducedFeeder:
+    return state.feeder.reduce_horizon(state.overrides)
 
 
 def _describe_violations(state: _FeederState, _row: FloatArray) -> ViolatedLimits:

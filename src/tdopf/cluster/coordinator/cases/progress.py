@@ -37,7 +37,7 @@ class ProgressTracker:
     def start_phase(self, phase: str) -> None:
         record_span("phase", self._phase_started, phase=self._phase, case=self._case_id)
         now = time.monotonic()
-        self.phase_seconds[self._phase] = now - self._phase_started
+        self.phase_seconds[self._phase] = self.phase_seconds.get(self._phase, 0.0) + now - self._phase_started
         self._phase, self._phase_started = phase, now
 
     def record_iteration(self, report: IterationReport) -> None:

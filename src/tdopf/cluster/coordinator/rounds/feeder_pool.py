@@ -13,10 +13,19 @@ from msgspec import structs
 from tdopf.cluster.coordinator.rounds.attempt import Attempt, RoundResult, group_feeders
 from tdopf.cluster.coordinator.rounds.round import RoundRules
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
-from tdopf.cluster.protocol.work import ConfirmStorage, DescribeViolations, Exchange, Finalize, FinalizedFeeders, Task
+from tdopf.cluster.protocol.work import (
+    ConfirmStorage,
+    DescribeViolations,
+    Exchange,
+    Finalize,
+    FinalizedFeeders,
+    ReduceFeeders,
+    Task,
+)
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.violations import ViolatedLimits
+from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
@@ -82,6 +91,20 @@ class ClusterFeederPool:
 
     def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         return self.run_on_loop(self._describe_violations(feeder_indices))
+
+    async def reduce_feeders(self, rows: FloatArray) -> list[ReducedFeeder]:
+        """This needs no state, so it is repeated after a loss."""
+        while True:
+            try:
+                batches = self.attempts[-1].home_batches
+                accepted, _ = await self._run_round(ReduceFeeders(), rows, batches, _FINALIZE_RULES)
+                break
+            except FeederStateLostError as error:
+                await self._restart_attempt(error)
+        reduced: dict[int, ReducedFeeder] = {}
+        for request, reply, _ in accepted:
+            reduced.update(zip(request.feeder_indices.tolist(), reply.reduced, strict=True))
+        return [reduced[index] for index in range(len(rows))]
 
     async def finalize_feeders(self, task: Finalize, bus_voltage_pu: FloatArray) -> list[FinalizedBatch]:
         """Have each feeder's result encoded and verified from the state that gave its last accepted reply."""

@@ -14,8 +14,9 @@ from tdopf.cluster.catalog.errors import CaseEndedError, ClaimLostError, NotFoun
 from tdopf.cluster.catalog.records import BatchRecord, GridRecord, Progress
 from tdopf.cluster.catalog.study_claims import Claim, claim_study, is_claim_current, release_claim, select_candidates
 from tdopf.cluster.catalog.study_keys import format_batch_study_id
+from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
-from tdopf.cluster.coordinator.cases.runner import INTERRUPTIONS, CaseRunner
+from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.coordinator.studies.owner import StudyOwner
 from tdopf.cluster.coordinator.studies.routing import StudyRouter

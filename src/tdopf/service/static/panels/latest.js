@@ -71,6 +71,7 @@ function createFigures({ latest, result, transmissionLimits, screening }) {
 function describeSolve(latest) {
   return joinNotes(
     latest.revision && `Correction ${latest.revision}`,
+    latest.look_ahead_minutes && `Look-ahead ${latest.look_ahead_minutes} min`,
     latest.penalty_cost && `Penalties ${formatNumber(latest.penalty_cost)} $/h`,
     `${latest.master_iterations} iterations, ${latest.warm_started ? "warm" : "cold"}`,
     `${formatNumber(latest.solve_seconds, 2)} s`,

@@ -11,8 +11,9 @@ function formatCell(value) {
 }
 
 function createRowTable({ description, columns, rows, total_count }) {
+  const hasDistinctUnits = columns.every(({ unit }, index) => !unit || columns.findIndex((other) => other.unit === unit) === index);
   const tableColumns = columns.map(({ name, unit }) => ({
-    header: unit || formatTitle(name),
+    header: unit && !hasDistinctUnits ? `${formatTitle(name.replace(/(_per)?_[^_]+$/, ""))}, ${unit}` : unit || formatTitle(name),
     getCell: (row) => formatCell(row[name]),
     isNumeric: rows.some((row) => typeof row[name] === "number"),
   }));

@@ -1,0 +1,237 @@
+"""Solves a case with its plan if that is possible, and otherwise without: a plan never loses an interval.
+
+1. The feeders are reduced. If the last result has not calibrated them, a solve without a plan does.
+2. The plan is solved, and its terms are added to the initial state.
+3. The binding case is solved and verified like any other.
+"""
+
+import hashlib
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from math import inf
+from time import monotonic
+from typing import Protocol, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
+from tdopf.formats.forecast.plan_rows import build_plan_rows
+from tdopf.model.element_index import GridIndex
+from tdopf.model.forecast import Forecast, OverrideTable, join_advisory_overrides
+from tdopf.model.plan import Horizon, Plan, PlanFailure
+from tdopf.model.plan_terms import RANGE_COLUMNS
+from tdopf.results.lifecycle import Case, CaseIdentity, create_case
+from tdopf.results.look_ahead.horizon import ExactFeeders, build_horizon, list_offsets, record_exact_feeders
+from tdopf.results.look_ahead.reduction import ReducedFeeder
+from tdopf.results.look_ahead.tables import build_term_rows, encode_plan, list_der_batteries
+from tdopf.results.pipeline import FeederResult
+from tdopf.results.screening import ScreeningPool
+from tdopf.results.security import CaseScreening
+from tdopf.solver.interface import MasterResult, SolveError
+from tdopf.solver.master.path import Outcome, SolvePath
+from tdopf.solver.plan.solve import solve_plan
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+FALLBACK_WARNING = "the case is solved without its look-ahead plan"
+# Of the time that remains when a case starts. The plan must end within the first. After the second, a binding solve
+# with a failed run is abandoned, so that the solve without the plan still has time.
+_PLAN_TIME_FRACTION, _BINDING_TIME_FRACTION = 0.4, 0.6
+_POWER_TOLERANCE_MW = 1e-2
+
+# It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
+PathObserver = Callable[[SolvePath], None]
+
+
+@dataclass(frozen=True, slots=True)
+class PlanState:
+    """What one published case passes to the next one's plan."""
+
+    exact_feeders: ExactFeeders | None = None
+    warm_start: bytes | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SolvedCase:
+    master: MasterResult
+    feeder_results: Sequence[FeederResult]
+
+
+class CaseExecutor(Protocol):
+    """Runs the steps of one case, in local processes or on workers."""
+
+    @property
+    def screening_pool(self) -> ScreeningPool: ...
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        """Call ``function``, which may block."""
+
+    def start_planning(self) -> None:
+        """Count the time until the next ``solve_binding`` as the plan's."""
+
+    def check_continuation(self) -> None:
+        """Within ``compute``: pause for more urgent work, or raise if the case has ended."""
+
+    def is_interruption(self, error: Exception) -> bool:
+        """Return whether ``error`` says nothing about the case, which will be started again."""
+
+    async def reduce_feeders(self, overrides: OverrideTable) -> Sequence[ReducedFeeder]: ...
+
+    async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
+        """Solve ``case``, and leave no trace of it."""
+
+    async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
+        """Solve and verify ``case``, or raise ``SolveError``. The result of the last call is the one to publish."""
+
+
+class _NoPlanError(SolveError):
+    pass
+
+
+def compute_inputs_digest(identity: CaseIdentity) -> str:
+    return hashlib.sha256(f"{identity.model_digest}:{identity.forecast_digest}".encode()).hexdigest()
+
+
+async def execute_case(
+    executor: CaseExecutor,
+    index: GridIndex,
+    forecast: Forecast,
+    state: InitialState | None,
+    identity: CaseIdentity,
+    previous: PlanState | None,
+    remaining_seconds: float = inf,
+) -> PlanState | None:
+    """End with a successful ``executor.solve_binding``, or raise the error of the case without a plan.
+
+    A ``state`` that has the plan of this very model and forecast is a replay's, and is not planned again.
+    """
+    started = monotonic()
+    if state and state.plan and state.plan.inputs_digest != compute_inputs_digest(identity):
+        state = await executor.compute(partial(replace_plan_rows, index, state, None))
+    case = await executor.compute(partial(create_case, index.header, forecast, state, identity))
+    if not forecast.advisory or case.plan_terms:
+        await executor.solve_binding(case, None)
+        return None
+    planner = _Planner(executor, index, forecast, state, case, previous or PlanState(), started, remaining_seconds)
+    try:
+        solved = await planner.solve_with_plan()
+    except Exception as error:
+        if executor.is_interruption(error):
+            raise
+        if not isinstance(error, SolveError):
+            logger.exception("unexpected error in a plan", extra={"grid": index.header.name})
+        solved = await planner.solve_without_plan(str(error) if isinstance(error, SolveError) else repr(error))
+    return await executor.compute(partial(planner.record_state, solved))
+
+
+@dataclass
+class _Planner:
+    _executor: CaseExecutor
+    _index: GridIndex
+    _forecast: Forecast  # Without the initial state.
+    _state: InitialState | None
+    _case: Case  # Without a plan.
+    _previous: PlanState
+    _started: float
+    _remaining_seconds: float
+    _reduced: Sequence[ReducedFeeder] = ()
+    _warm_start: bytes | None = None
+
+    async def solve_with_plan(self) -> SolvedCase:
+        executor, case = self._executor, self._case
+        exact = self._previous.exact_feeders
+        executor.start_planning()
+        if case.header.feeder_names:
+            self._reduced = await executor.reduce_feeders(join_advisory_overrides(case.forecast))
+        if exact is None or exact.model_digest != case.identity.model_digest:
+            exact = await self._calibrate_feeders()
+        horizon, plan = await executor.compute(partial(self._solve_plan, exact))
+        self._warm_start = plan.warm_start
+        try:
+            planned = await executor.compute(partial(self._add_plan, horizon, plan, has_ranges=True))
+            solved = await executor.solve_binding(planned, self._check_binding_time)
+            if _may_shed_for_ranges(planned, solved.master, plan):
+                planned = await executor.compute(partial(self._add_plan, horizon, plan, has_ranges=False))
+                solved = await executor.solve_binding(planned, self._check_binding_time)
+        except SolveError as error:
+            raise _NoPlanError(f"with its ranges and offers, the binding interval failed: {error}") from error
+        return solved
+
+    async def solve_without_plan(self, reason: str) -> SolvedCase:
+        warnings = (*self._forecast.warnings, f"{FALLBACK_WARNING}: {reason}")
+        rows = build_plan_rows(0.0, compute_inputs_digest(self._case.identity))
+        case = await self._executor.compute(
+            partial(self._create_case, replace(self._forecast, warnings=warnings), rows)
+        )
+        return await self._executor.solve_binding(case, None)
+
+    def record_state(self, solved: SolvedCase) -> PlanState:
+        return PlanState(self._record_feeders(solved), self._warm_start or self._previous.warm_start)
+
+    def _record_feeders(self, solved: SolvedCase) -> ExactFeeders | None:
+        if not self._reduced:
+            return None
+        header, digest = self._case.header, self._case.identity.model_digest
+        return record_exact_feeders(header, digest, self._reduced, solved.master, solved.feeder_results)
+
+    async def _calibrate_feeders(self) -> ExactFeeders | None:
+        """Security moves the feeders little, and would take most of this solve's time."""
+        if not self._reduced:
+            return None
+        header = replace(self._case.header, settings=replace(self._case.header.settings, security=None))
+        solved = await self._executor.solve_preliminary(replace(self._case, header=header), self._check_plan_time)
+        return await self._executor.compute(partial(self._record_feeders, solved))
+
+    def _solve_plan(self, exact: ExactFeeders | None) -> tuple[Horizon, Plan]:
+        header, forecast, screenings = self._case.header, self._case.forecast, None
+        horizon = build_horizon(header, forecast, self._reduced, exact)
+        if policy := header.settings.security:
+            pool = self._executor.screening_pool
+            screenings = [CaseScreening(header, each, policy, pool) for each in (forecast, *forecast.advisory)]
+
+        def observe_iteration(_: object) -> None:
+            self._executor.check_continuation()
+            self._check_plan_time(None)
+
+        plan = solve_plan(horizon, self._previous.warm_start, security=screenings, observe_iteration=observe_iteration)
+        if isinstance(plan, PlanFailure):
+            raise _NoPlanError(plan.reason)
+        return horizon, plan
+
+    def _add_plan(self, horizon: Horizon, plan: Plan, *, has_ranges: bool) -> Case:
+        header, offsets = self._case.header, list_offsets(self._forecast)
+        batteries, digest = list_der_batteries(header, self._reduced), compute_inputs_digest(self._case.identity)
+        rows = build_term_rows(horizon, plan, batteries, float(offsets[-1]), digest, has_ranges=has_ranges)
+        return replace(
+            self._create_case(self._forecast, rows),
+            advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
+            plan_path=plan.solve_path,
+        )
+
+    def _create_case(self, forecast: Forecast, rows: pa.Table) -> Case:
+        state = replace_plan_rows(self._index, self._state, rows)
+        return create_case(self._case.header, forecast, state, self._case.identity)
+
+    def _check_plan_time(self, _: SolvePath | None) -> None:
+        if monotonic() - self._started > (limit_seconds := _PLAN_TIME_FRACTION * self._remaining_seconds):
+            raise _NoPlanError(f"the plan was not ready within {max(limit_seconds, 0):.3g} s")
+
+    def _check_binding_time(self, path: SolvePath) -> None:
+        is_late = monotonic() - self._started > _BINDING_TIME_FRACTION * self._remaining_seconds
+        if is_late and any(entry.outcome is Outcome.FAILED for entry in path.entries):
+            raise _NoPlanError("a run has failed, and the deadline is near")
+
+
+def _may_shed_for_ranges(case: Case, master: MasterResult, plan: Plan) -> bool:
+    """Return whether buses shed more load than planned while a generator is at a bound that the plan has set."""
+    solution = master.unpriced_solution
+    if solution.shed_mva is None or solution.shed_mva.real.sum() <= plan.unserved_mw[0] + _POWER_TOLERANCE_MW:
+        return False
+    assert case.plan_terms is not None
+    bounds_mw = np.array([case.plan_terms.generator_columns[name] for name in RANGE_COLUMNS])
+    return bool((abs(solution.generator_p_mw - bounds_mw) < _POWER_TOLERANCE_MW).any())

@@ -1,0 +1,125 @@
+"""Forecasts with advisory intervals on a cluster."""
+
+import io
+import uuid
+
+import pandas as pd
+import pytest
+
+from tdopf.client import Client
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.local.verify import verify_result_directory
+from tdopf.results.look_ahead import policy
+from testbed.cluster import start_cluster, wait_until
+from testbed.patching import activate_switch, patch_nodes
+from testbed.service import format_interval, open_http, run_tdopf, write_grid
+from testbed.solving_cluster import get_leader, wait_until_replicated
+from tests.support.plan_faults import FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE, install_plan_faults
+
+# gen.2 offers less later, but has to ramp toward that now.
+TABLE = """offset_minutes,element,cost_per_mwh,measured_p_mw,scale
+,gen.1,20,,
+,gen.2,25,40,
+5,gen.2,5,,
+15,bus.*,,,1.05
+"""
+
+
+@pytest.fixture(scope="module")
+def switch_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("switches")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, switch_directory):
+    with (
+        patch_nodes(switch_directory, install_plan_faults),
+        start_cluster(tmp_path_factory.mktemp("look-ahead"), use_relays=True) as running,
+    ):
+        yield running
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with Client(cluster.urls, cluster.tokens.admin, timeout=60) as connected:
+        yield connected
+
+
+@pytest.fixture
+def grid(cluster, client, tmp_path):
+    cluster.wait_until_ready()
+    directory = write_grid(tmp_path / "grid", uuid.uuid4().hex, generator_ramps="ramps.csv")
+    (directory / "ramps.csv").write_text("element,ramp_mw\ngen.2,10")
+    wait_until_replicated(cluster, name := client.add_grid(directory).grid.name)
+    return name
+
+
+def wait_for_result(client, case):
+    case = client.wait_for_case(case)
+    assert case.status == "published", case.reason
+    return client.get_result(case.grid, case.case_id)
+
+
+def submit_table(client, grid, index, table=TABLE):
+    return client.submit_forecast(grid, table.encode(), format_interval(index), deadline=300)
+
+
+def get_output_mw(result):
+    return result.read_table("generators").p_mw[1]
+
+
+def read_metric(cluster, name, grid):
+    with open_http(cluster) as http:
+        lines = http.get("/metrics").text.splitlines()
+    return next(float(line.split()[-1]) for line in lines if line.startswith(f'tdopf_{name}{{grid="{grid}"}}'))
+
+
+def test_plan_is_published_verified_and_replayed(cluster, client, grid, tmp_path):
+    cold, warm = (wait_for_result(client, submit_table(client, grid, index)) for index in range(2))
+    frame = pd.read_csv(io.StringIO(TABLE))
+    study = wait_for_result(client, client.submit_study(grid, frame, deadline=300))
+    corrected = wait_for_result(client, client.correct_forecast(grid, frame, format_interval(1), deadline=300))
+    replayed = wait_for_result(client, client.replay_case(grid, cold.case.case_id))
+    for result in (cold, warm, study, corrected, replayed):
+        assert result.summary.look_ahead_minutes == 25 and get_output_mw(result) == pytest.approx(50, abs=0.01)
+        assert (
+            ("plan" in result.info.phase_seconds)
+            == ("plan.parquet" in result.info.file_sizes)
+            == (result is not replayed)
+        )
+    # Only the first case needs a solve that calibrates the feeders.
+    assert warm.info.counters["attempt"] - cold.info.counters["attempt"] == 2 and warm.summary.warm_started
+    assert client.read_initial_state(grid, cold.case.case_id) == replayed.read_file("initial_state.parquet")
+    plan = warm.read_table("plan")
+    assert plan.p_mw[plan.element == "gen.2"].tolist() == pytest.approx([50, 60, 80], abs=0.01)
+    assert {"storage.battery", "feeder"} == set(plan.element[plan.feeder == "radial"])
+    assert warm.list_rows("plan_totals").description.startswith("Advisory")
+    assert read_metric(cluster, "latest_look_ahead_seconds", grid) == 1500
+
+    (path := tmp_path / "forecast.csv").write_text(TABLE)
+    warm.download_files(tmp_path / "result")
+    assert verify_result_directory(read_grid_directory(tmp_path / "grid"), tmp_path / "result", path).passed
+    assert "offset_minutes" in run_tdopf("table", grid, "plan", cluster=cluster)
+
+
+def test_failed_plan_is_reported_and_loses_no_interval(cluster, client, grid, switch_directory):
+    with activate_switch(switch_directory, FAILURE_SWITCH):
+        result = wait_for_result(client, submit_table(client, grid, 0))
+    assert result.summary.look_ahead_minutes == 0 and get_output_mw(result) == pytest.approx(30, abs=0.01)
+    assert any(warning.startswith(policy.FALLBACK_WARNING) for warning in result.summary.warnings)
+    assert read_metric(cluster, "latest_plan_fallback", grid) == 1
+    assert wait_for_result(client, client.replay_case(grid, result.case.case_id)).summary.look_ahead_minutes == 0
+    assert wait_for_result(client, submit_table(client, grid, 1)).summary.look_ahead_minutes == 25
+    assert read_metric(cluster, "latest_plan_fallback", grid) == 0
+
+
+def test_new_leader_repeats_the_plan_of_a_killed_one(cluster, client, grid, switch_directory):
+    first = wait_for_result(client, submit_table(client, grid, 0))
+    wait_until_replicated(cluster, grid)
+    with activate_switch(switch_directory, PAUSE_SWITCH):
+        case = submit_table(client, grid, 1)
+        wait_until((switch_directory / STARTED_FILE).exists)
+        cluster.kill_node(get_leader(cluster, grid))
+    result = wait_for_result(client, case)
+    assert result.summary.look_ahead_minutes == 25 and get_output_mw(result) == pytest.approx(50, abs=0.01)
+    assert result.info.counters["epoch"] > first.info.counters["epoch"]

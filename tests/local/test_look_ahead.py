@@ -1,0 +1,175 @@
+"""Advisory intervals change the binding setpoints, and never lose the interval."""
+
+import json
+from dataclasses import replace
+from itertools import count
+
+import numpy as np
+import pytest
+
+from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table, read_result_directory
+from tdopf.local import solve
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.model.plan import PlanFailure, PlanFailureCause
+from tdopf.results.look_ahead import policy
+from testbed.service import format_interval, run_tdopf
+from tests.support.engine_results import read_grid
+from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
+
+HEADER = "offset_minutes,element,p_mw,cost_per_mwh\n"
+PEAK = f"{HEADER}5,bus.2,260\n"  # gen.3 must deliver 60 MW, and ramps by 20 MW.
+BATTERY = (
+    "New Storage.unit bus1=a kv=12.47 kwrated=120 kva=150 kwhrated=40 kwhstored=14 %reserve=10 %idlingkw=0 "
+    "%effcharge=90 %effdischarge=100"
+)
+
+
+@pytest.fixture
+def ramped_grid(tmp_path):
+    return read_two_bus_grid(tmp_path, tables={"generator_ramps": "element,ramp_mw\ngen.3,20"})
+
+
+def read_plan(files, element, column="p_mw"):
+    return [row[column] for row in decode_table(files["plan.parquet"]).to_pylist() if row["element"] == element]
+
+
+def test_slow_unit_starts_to_ramp_for_a_later_peak(ramped_grid):
+    files = solve_rows(ramped_grid, PEAK)
+    assert read_column(files, "generators", "p_mw") == pytest.approx([100, 10, 40], abs=0.05)
+    assert read_plan(files, "gen.3") == pytest.approx([40, 60], abs=0.05)
+    assert read_plan(files, "gen.3", "offset_minutes") == [0, 5]
+    assert read_column(files, "plan_totals", "generation_mw") == pytest.approx([150, 260], abs=0.05)
+    summary = read_summary(files)
+    assert (summary["look_ahead_minutes"], summary["warnings"], summary["secondary_cost"]) == (10, [], 0)
+    assert summary["objective"] == pytest.approx(np.dot([10, 30, 50], read_column(files, "generators", "p_mw")))
+
+
+def test_binding_price_includes_the_opportunity_cost_of_a_ramp(tmp_path):
+    grid = read_two_bus_grid(tmp_path, tables={"generator_ramps": "element,ramp_mw\ngen.2,20"})
+    files = solve_rows(grid, f"{HEADER},gen.3,,45\n5,bus.2,200")
+    # One more MW of gen.2 at 30 $/MWh replaces one of gen.3 at 45 $/MWh in the next interval.
+    assert read_column(files, "buses", "price_per_mwh") == pytest.approx([15, 15], abs=0.1)
+
+
+def test_forecast_without_advisory_intervals_has_no_plan(ramped_grid):
+    files = solve_rows(ramped_grid, f"{HEADER}0,bus.2,150")
+    assert read_summary(files)["look_ahead_minutes"] == 0
+    assert not files.keys() & {"plan.parquet", INITIAL_STATE_FILE}
+
+
+def test_battery_keeps_its_energy_for_the_higher_price_in_every_forecast(tmp_path):
+    grid = read_grid(tmp_path, BATTERY)
+    header = "offset_minutes,element,cost_per_mwh,feeder,stored_kwh\n,storage.unit,,f,14\n"
+    tables = [f"{header},gen.*,{now}\n5,gen.*,{later}" for now, later in ((95, 100), (98, 100), (100, 95))]
+    with LocalSolver(grid, process_count=1) as solver:
+        forecasts = [parse_rows(grid, table) for table in tables]
+        results = [solver.solve_forecast(each, forecast_time=format_interval(k)) for k, each in enumerate(forecasts)]
+    assert all(verify_result(grid, *pair).passed for pair in zip(forecasts, results, strict=True))
+    assert [read_column(files, "ders", "p_kw")[0] for files in results] == pytest.approx([0, 0, 120], abs=2)
+    assert read_plan(results[0], "storage.unit") == pytest.approx([0, 0.12], abs=1e-3)
+    assert read_plan(results[0], "storage.unit", "stored_kwh") == pytest.approx([14, 14], abs=0.1)
+    assert read_column(solve_rows(grid, f"{header},gen.*,95"), "ders", "p_kw") == pytest.approx([120], abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected_mw"),
+    [
+        # The price rises from 30 to 50 $/MWh. The stored 3 MWh last for one interval at 36 MW.
+        ("5,bus.2,260", [-20, 36 + 0.9 * 20]),
+        ("5,bus.2,260\n5,gen.4,,,,4000", [-20, 6]),
+        (",gen.4,,60\n5,bus.2,260", [-20, -20]),
+        (",gen.4,,,55\n5,bus.2,260", [0, 0]),
+    ],
+    ids=["arbitrage", "later floor", "final value", "discharge offer"],
+)
+def test_transmission_battery_follows_its_offers_and_floor(tmp_path, rows, expected_mw):
+    fields = (
+        "mpc.gen = [1 0 0 99 -99 1 100 1 100 0; 1 0 0 99 -99 1 100 1 100 0; 2 0 0 99 -99 1 100 1 100 0;"
+        " 2 0 0 0 0 1 100 1 80 -20];\nmpc.gencost = [2 0 0 2 10 0; 2 0 0 2 30 0; 2 0 0 2 50 0; 2 0 0 2 0 0];"
+    )
+    table = "element,capacity_kwh,stored_kwh,charge_efficiency,discharge_efficiency\ngen.4,20000,3000,0.9,1"
+    grid = read_two_bus_grid(tmp_path, fields, {"batteries": table})
+    files = solve_rows(grid, f"{HEADER.strip()},discharge_cost_per_mwh,min_stored_kwh\n{rows}")
+    assert read_plan(files, "gen.4") == pytest.approx(expected_mw, abs=0.1)
+    assert read_column(files, "generators", "p_mw")[3] == pytest.approx(expected_mw[0], abs=0.1)
+    assert read_plan(files, "gen.4", "stored_kwh")[0] == 3000
+
+
+def test_stored_terms_repeat_the_case_without_a_plan(ramped_grid, monkeypatch):
+    forecast = parse_rows(ramped_grid, PEAK)
+    files = solve_grid(ramped_grid, forecast, forecast_digest="peak")
+    other = solve_grid(ramped_grid, None, initial_state=files[INITIAL_STATE_FILE], forecast_digest="other")
+    assert read_column(other, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
+    monkeypatch.delattr(policy, "solve_plan")
+    replayed = solve_grid(ramped_grid, forecast, initial_state=files[INITIAL_STATE_FILE], forecast_digest="peak")
+    for name in ("digest", "objective", "look_ahead_minutes", "initial_state_digest"):
+        assert read_summary(replayed)[name] == read_summary(files)[name]
+
+
+def test_commands_solve_verify_and_continue_from_a_plan(ramped_grid, tmp_path):
+    (path := tmp_path / "forecast.csv").write_text(PEAK)
+    first, replayed, second = (tmp_path / name for name in ("first", "replayed", "second"))
+    run_tdopf("solve", tmp_path, "--forecast", path, "--output", first)
+    run_tdopf("verify", tmp_path, first, "--forecast", path)
+    run_tdopf(
+        "solve", tmp_path, "--forecast", path, "--initial-state", first / INITIAL_STATE_FILE, "--output", replayed
+    )
+    run_tdopf("solve", tmp_path, "--initial-state", first, "--output", second)
+    first, replayed, second = map(read_result_directory, (first, replayed, second))
+    assert read_summary(replayed)["digest"] == read_summary(first)["digest"] and "plan.parquet" in first
+    assert read_column(second, "generators", "p_mw")[2] == pytest.approx(20, abs=0.05)
+
+
+def test_release_check_covers_the_ranges_and_the_horizon(ramped_grid):
+    forecast, planned, myopic = parse_rows(ramped_grid, PEAK), solve_rows(ramped_grid, PEAK), solve_rows(ramped_grid)
+    report = verify_result(ramped_grid, forecast, myopic | {INITIAL_STATE_FILE: planned[INITIAL_STATE_FILE]})
+    assert "gen.3" in {violation.element for violation in report.violations}
+    summary = json.dumps(read_summary(planned) | {"look_ahead_minutes": 60}).encode()
+    report = verify_result(ramped_grid, forecast, planned | {SUMMARY_FILE: summary})
+    assert [violation.limit for violation in report.violations] == ["look_ahead_minutes"]
+
+
+def fail_to_converge(*_, **__):
+    return PlanFailure(PlanFailureCause.NOT_CONVERGED, "did not converge", 1, ())
+
+
+def raise_error(*_, **__):
+    raise ZeroDivisionError
+
+
+def require_surplus(*arguments, solve_plan=policy.solve_plan, **options):
+    plan = solve_plan(*arguments, **options)
+    return replace(plan, transfer=replace(plan.transfer, generator_p_min_mw=np.full(3, 90.0)))
+
+
+@pytest.mark.parametrize(
+    ("solve_plan", "reason"),
+    [
+        (fail_to_converge, "did not converge"),
+        (raise_error, "ZeroDivisionError"),
+        (require_surplus, "the binding interval failed: infeasible"),
+        (None, "the plan was not ready within 36 s"),
+    ],
+)
+def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkeypatch, solve_plan, reason):
+    if solve_plan:
+        monkeypatch.setattr(policy, "solve_plan", solve_plan)
+    else:
+        monkeypatch.setattr(policy, "monotonic", count(0, 20).__next__)
+        monkeypatch.setattr(solve, "execute_case", lambda *arguments: policy.execute_case(*arguments, 90.0))
+    files = solve_rows(ramped_grid, PEAK)
+    assert read_column(files, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
+    (warning,) = read_summary(files)["warnings"]
+    assert warning.startswith(policy.FALLBACK_WARNING) and reason in warning
+    assert read_summary(files)["look_ahead_minutes"] == 0 and "plan.parquet" not in files
+
+
+def test_range_that_would_shed_load_is_dropped(tmp_path, monkeypatch):
+    def limit_output(*arguments, solve_plan=policy.solve_plan, **options):
+        plan = solve_plan(*arguments, **options)
+        return replace(plan, transfer=replace(plan.transfer, generator_p_max_mw=np.full(3, 45.0)))
+
+    monkeypatch.setattr(policy, "solve_plan", limit_output)
+    summary = read_summary(solve_rows(read_two_bus_grid(tmp_path, shortage={}), PEAK))
+    assert (summary["unserved_mw"], summary["look_ahead_minutes"]) == (0, 10)
