@@ -18,7 +18,7 @@ def result(client, tmp_path_factory):
 
 def test_rows_and_columns_are_those_of_the_files(result):
     names = [table.name for table in result.info.tables]
-    absent = ("dc_lines", "violations", "plan", "plan_totals", *(table.name for table in SECURITY_TABLES))
+    absent = ("dc_lines", "violations", "plan", "plan_totals", "batteries", *(table.name for table in SECURITY_TABLES))
     assert names == [table.name for table in RESULT_TABLES if table.name not in absent]
     for name in names:
         frame, table = result.read_table(name), result.list_rows(name, limit=3)
