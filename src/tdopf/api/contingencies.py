@@ -5,12 +5,12 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tdopf.api.freshness import FreshnessFields
-from tdopf.api.types import ModelName
 from tdopf.model.security_status import SecurityStatus
 
 ScreeningStatus = Literal["disabled", "pending", "skipped", "failed", "completed"]
 Security = Annotated[SecurityStatus | None, Meta(description="Null without a result, and without [security].")]
 ContingencyTableName = Literal["outages", "violations"]
+ModelName = Annotated[str | None, Meta(description="The name in the transmission model; null without one.")]
 
 
 class ContingencySummary(Struct, frozen=True):
