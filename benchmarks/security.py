@@ -187,7 +187,7 @@ def print_accuracies(accuracies: Iterable[Accuracy]) -> None:
         )
     iterations, cost, price, difference = np.array(rows).T
     print(
-        f"{len(rows)} cases, {np.isnan(cost).sum()} without a reference; {iterations.mean():.0f} iterations on average; "
+        f"{len(rows)} cases, {np.isnan(cost).sum()} without a reference; mean iterations {iterations.mean():.0f}; "
         f"{(cost > COST_TARGET).sum()} costs miss, by at most {np.nanmax(cost):.3%}; {(price > PRICE_TARGET).sum()} "
         f"prices miss Ipopt's, and {(difference > PRICE_TARGET).sum()} the difference"
     )

@@ -27,6 +27,7 @@ from tests.support.transmission_networks import (
 POLICY = SecurityPolicy(rating_scale=1.2)
 TIGHT_VOLTAGES = SecurityPolicy(rating_scale=3.0, voltage_margin_pu=0.0)
 INEXACT = SolverOptions(security=SecurityOptions(exact_bus_limit=0))
+LARGE_GRID = SolverOptions(security=SecurityOptions(exact_bus_limit=0, relative_gap=0.01))  # A large grid's gap.
 BRANCH_COUNT = len(BRANCH_ENDS)
 
 
@@ -185,6 +186,37 @@ def test_warm_start_carries_the_rows():
     assert list_binding_pairs(unscreened.solution) == list_binding_pairs(first.solution)
     expected = compute_total_cost(network, POLICY, solve_secured(network, POLICY)[0])
     assert compute_total_cost(network, POLICY, second) == pytest.approx(expected, rel=1e-3)
+
+
+def test_large_warm_solves_screen_once_and_anticipate_new_rows():
+    original, results, screening_counts = create_network(), [], []
+    for scale in np.arange(0.5, 0.8, 0.02):
+        network = update_rows(original, "buses", slice(None), load_mw=scale * original.buses.load_mw)
+        result, count = solve_secured(network, POLICY, results[-1].warm_start if results else None, options=LARGE_GRID)
+        assert evaluate_security(network, POLICY, result.solution).unpriced_excess < OVERLOAD_THRESHOLD
+        results.append(result)
+        screening_counts.append(count)
+    first_pairs = results[0].solution.security_rows.terminal_pairs.tolist()
+    assert list_binding_pairs(results[-1].solution)[0] - {(outage, terminal >> 1) for outage, terminal in first_pairs}
+    assert set(screening_counts[1:]) == {1}
+
+
+def test_large_warm_run_is_screened_early_after_a_solve_whose_first_rows_were_wrong():
+    network, screening_counts, warm_start = create_network(), [], None
+    for _ in range(3):
+        result, count = solve_secured(network, POLICY, warm_start, options=LARGE_GRID)
+        warm_start, screening_counts = result.warm_start, [*screening_counts, count]
+    assert screening_counts[1:] == [2, 1]
+
+
+def test_prices_of_rows_do_not_make_a_warm_run_take_in_a_shortage():
+    network, policy = create_network(), replace(POLICY, rating_scale=0.7, overload_price_per_mvah=2e4)
+    first, barriers = solve_secured(network, policy, shortage=ShortagePolicy(1e6), options=INEXACT)[0], []
+    assert first.solution.shed_mva is None
+    assert first.solution.price_per_mwh.max() > 1e4
+    arguments = {"shortage": ShortagePolicy(1e6), "observe_iteration": lambda report: barriers.append(report.barrier)}
+    solve_secured(network, policy, first.warm_start, options=LARGE_GRID, **arguments)
+    assert max(barriers) < SolverOptions().shortage_barrier
 
 
 @pytest.mark.parametrize("change", ["outage is out", "monitor is out", "unselected", "unrated", "other network"])

@@ -14,6 +14,7 @@ from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
 from tdopf.solver.master.security_fitting import add_cuts, correct_offsets, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
+    BINDING_SHARE,
     Pairs,
     choose_exact_pairs,
     compute_backoff,
@@ -32,12 +33,13 @@ from tdopf.solver.master.security_screening import (
 )
 from tdopf.solver.master.security_search import Descent, continue_descent
 from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
-from tdopf.solver.options import SecurityOptions
+from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission.constraints.outages import (
     compute_excess_prices,
 )
 from tdopf.solver.transmission.constraints.security import SecurityModel
-from tdopf.solver.transmission.outage_rows import NO_ROWS
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows
 from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.secondary_costs import Damping
 from tdopf.solver.transmission.start import export_iterate, import_iterate
@@ -55,7 +57,7 @@ class SecurityPasses:
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
-        rows, reserve = self._carried
+        rows, reserve, _ = self._carried
         return problem.replace_security(SecurityModel(self._task.policy, rows, reserve.is_needed))
 
     def begin_run(self) -> None:
@@ -63,15 +65,24 @@ class SecurityPasses:
         self._reserve, self._correction_count = self._carried.reserve, 0
         self._stable_output: FloatArray | None = None  # P and Q at the last screening without further collapses.
         self._retreat_count = 0
+        self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
 
     def choose_largest_weight(self, problem: MasterProblem) -> float:
         """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
         price = problem.cost_scale * problem.network.base_mva * self._task.policy.overload_price_per_mvah
         return float(np.clip(self._options.scaled_overload_price / price, problem.options.scarcity_cost_weight, 1.0))
 
+    def adapt_options(self, problem: MasterProblem, warm: MasterIterate | None) -> SolverOptions:
+        """Return the options of ``problem`` without the runs that only rows' prices and errors would cause."""
+        options, own = problem.options, self._options
+        if warm and len(self._carried.rows):  # Several excesses in series raise a price above that of a shortage.
+            price = own.shortage_price_growth * float(warm.y.clip(0.0).sum(axis=1).max())
+            options = replace(options, shortage_trigger_price=max(options.shortage_trigger_price, price))
+        return replace(options, holding_gain=own.relative_gap) if problem.bus_count > own.exact_bus_limit else options
+
     def revise_rows(self, iterate: CoupledIterate) -> bool:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
-        if not (self._coarse_count and _is_near_optimum(iterate)):
+        if not (self._coarse_count and _is_near_optimum(iterate)) or self._has_trusted_rows(iterate):
             return False
         screening = screen_iterate(iterate, self._task, may_be_final=False)
         if not self._needs_revision(iterate, screening, self._options.unpriced_tolerance):
@@ -91,6 +102,7 @@ class SecurityPasses:
         best: tuple[CoupledIterate, ScreenedIterate] | None = None
         is_small = measure_work(iterate) <= self._options.gap_work and has_only_exact_rows(iterate)
         descent = Descent() if is_small and self._options.final_pass_limit else None
+        pass_limit = self._options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
         for pass_count in count():
             screening = screen_iterate(iterate, self._task, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, self._options.final_tolerance)
@@ -98,7 +110,7 @@ class SecurityPasses:
                 descent = continue_descent(descent, describe_pass(iterate, screening, is_settled), self._options)
                 is_last = not descent or measure_work(iterate) > self._options.search_work_limit
             else:
-                is_last = is_settled or pass_count == self._options.final_pass_limit
+                is_last = is_settled or pass_count == pass_limit
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
                 if is_last:
                     break
@@ -108,8 +120,7 @@ class SecurityPasses:
                 iterate.restore_solution(saved)
                 break
         self._reserve = self._reserve.record_solution(screening.collapse_count)
-        security = _correct_offsets(iterate, screening)
-        self._final_rows = security.rows if security else NO_ROWS
+        self._final_rows = self._fit_final_rows(iterate, screening)
 
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
@@ -117,10 +128,27 @@ class SecurityPasses:
         return replace(result, unpriced_solution=solution, warm_start=self.attach_final_rows(result.warm_start))
 
     def attach_final_rows(self, warm_start: bytes) -> bytes:
-        return attach_rows(warm_start, CarriedRows(self._final_rows, self._reserve))
+        return attach_rows(warm_start, CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate)))
+
+    def _has_trusted_rows(self, iterate: CoupledIterate) -> bool:
+        """Carried rows were fitted at the last optimum, which is nearer to the next one than a running iterate is."""
+        is_unscreened = bool(iterate.problem.security) and self._was_accurate is None
+        return is_unscreened and self._carried.is_trusted and not has_only_exact_rows(iterate)
+
+    def _fit_final_rows(self, iterate: CoupledIterate, screening: ScreenedIterate) -> OutageRows:
+        """Return the rows of the next warm start. In a large network, it may converge before its first screening."""
+        if has_only_exact_rows(iterate):
+            security = _correct_offsets(iterate, screening)
+            return security.rows if security else NO_ROWS
+        pairs = select_row_pairs(screening.pairs, len(iterate.problem.formulation.terminal_bus), self._options)
+        is_exact = pairs.is_exact & (pairs.price_share >= BINDING_SHARE)
+        return fit_rows(iterate.point, screening.point, pairs, is_exact, self._options)
 
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, unpriced_tolerance: float) -> bool:
         options, assessment = self._options, screening.assessment
+        if self._was_accurate is None:
+            is_cheap = assessment.gap <= compute_tolerated_gap(iterate, options.trusted_iteration_count)
+            self._was_accurate = is_cheap and assessment.unpriced_excess <= options.trusted_excess
         if self._task.policy.reactive_reserve_fraction:
             self._reserve = self._reserve.record_screening(screening.collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):

@@ -99,9 +99,9 @@ def _merge_cuts(pairs: IntegerArray, price: FloatArray) -> tuple[IntegerArray, F
     return distinct, np.bincount(owner, price, len(distinct)).astype(float)
 
 
-def compute_tolerated_gap(iterate: CoupledIterate) -> float:
+def compute_tolerated_gap(iterate: CoupledIterate, iteration_count: int | None = None) -> float:
     """A further pass costs more in a larger problem, so the tolerance grows with the work that the solve has done."""
-    options, work = iterate.options.security, measure_work(iterate)
+    options, work = iterate.options.security, measure_work(iterate, iteration_count)
     relative_gap = min(options.relative_gap * max(work / options.gap_work, 1.0), options.largest_relative_gap)
     return relative_gap * max(abs(iterate.compute_objective()), 1.0)
 
@@ -142,6 +142,6 @@ def has_only_exact_rows(iterate: CoupledIterate) -> bool:
     return iterate.problem.bus_count <= iterate.options.security.exact_bus_limit
 
 
-def measure_work(iterate: CoupledIterate) -> int:
+def measure_work(iterate: CoupledIterate, iteration_count: int | None = None) -> int:
     size = iterate.problem.bus_count + iterate.options.security.buses_per_feeder * len(iterate.replies)
-    return iterate.iteration_count * size
+    return (iteration_count or iterate.iteration_count) * size

@@ -13,7 +13,7 @@ from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, decode_vo
 from tdopf.solver.transmission.problem import MasterProblem
 
 _FORMAT_VERSION = -1  # No version of ``warm_start.py`` has it, so a release without rows starts cold.
-_HEADER_LENGTH = 4
+_HEADER_LENGTH = 5
 
 
 class ReserveState(NamedTuple):
@@ -39,11 +39,12 @@ class ReserveState(NamedTuple):
 class CarriedRows(NamedTuple):
     rows: OutageRows = NO_ROWS
     reserve: ReserveState = ReserveState()
+    is_trusted: bool = False  # The rows that their solve began with were accurate at its first screening.
 
 
 def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
     rows = carried.rows.encode_rows()
-    return np.append([_FORMAT_VERSION, len(rows), *carried.reserve], rows).tobytes() + warm_start
+    return np.append([_FORMAT_VERSION, len(rows), *carried.reserve, carried.is_trusted], rows).tobytes() + warm_start
 
 
 def detach_rows(
@@ -59,7 +60,8 @@ def detach_rows(
     rows = OutageRows.decode_rows(stored[_HEADER_LENGTH:end])
     is_kept = np.isin(rows.outage, task.outages) & _find_monitors_in_service(problem.network, rows)
     solve_count = max(int(stored[3]) - 1, 0) if task.policy.reactive_reserve_fraction else 0
-    return warm_start, CarriedRows(rows.select_rows(is_kept), ReserveState(float(stored[2]), solve_count))
+    reserve = ReserveState(float(stored[2]), solve_count)
+    return warm_start, CarriedRows(rows.select_rows(is_kept), reserve, bool(stored[4]))
 
 
 def _find_monitors_in_service(network: TransmissionNetwork, rows: OutageRows) -> BoolArray:
