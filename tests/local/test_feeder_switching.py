@@ -12,55 +12,12 @@ from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
-from testbed.grids import write_grid_directory, write_public_grid
+from testbed.grids import write_public_grid
 from testbed.public_data import requires_public_data
 from tests.support.replay import assert_replay_agrees
+from tests.support.switching_grid import read_switching_grid
 
-# Two branches with a tie between their ends. Behind line.spare, a section with every kind of element is de-energised.
-MODEL = """\
-New Circuit.f basekv=12.47 bus1=src MVAsc3=2000 MVAsc1=2000
-New Linecode.c r1=0.3 x1=0.6 r0=0.6 x0=1.8 c1=9 c0=4 normamps=600
-New Line.west bus1=src bus2=a linecode=c
-New Line.east bus1=src bus2=b linecode=c length=2
-New Line.sectionalizer bus1=a bus2=c switch=yes
-New Line.tie bus1=b bus2=c switch=yes
-New Line.cable bus1=a bus2=b linecode=c length=3
-New Load.a bus1=a.1 phases=1 kv=7.2 kw=300 kvar=100
-New Load.c bus1=c kv=12.47 kw=2000 kvar=500 model=4
-New Transformer.reg buses=[c d] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.1
-New RegControl.reg transformer=reg winding=2 vreg=120 band=20 ptratio=60
-New Monitor.reg element=transformer.reg terminal=2
-New Storage.d bus1=d kv=12.47 kwrated=100 kwhrated=400 kwhstored=200
-New Capacitor.steps bus1=d kv=12.47 kvar=600 numsteps=2 states=[1 0]
-New CapControl.steps capacitor=steps element=transformer.reg type=voltage ptratio=60 on=90 off=150
-New Capacitor.fixed bus1=a bus2=a.4.4.4 kv=12.47 kvar=300
-New Capacitor.off bus1=b kv=12.47 kvar=450 states=[0]
-New Line.spare bus1=b bus2=e linecode=c enabled=no
-New Transformer.e buses=[e lv] kvs=[12.47 0.48] kvas=[900 900] conns=[delta wye] xhl=2
-New Load.lv bus1=lv kv=0.48 kw=400 kvar=100
-New Generator.lv bus1=lv kv=0.48 kw=150 kva=200
-New Capacitor.lv bus1=lv kv=0.48 kvar=50
-New CapControl.lv capacitor=lv element=transformer.e type=voltage ptratio=60 on=90 off=150
-New Line.p1 bus1=a.1 bus2=p.1 phases=1 switch=yes
-New Line.p2 bus1=a.2 bus2=p.2 phases=1 switch=yes
-New Load.p bus1=p.1.2 phases=1 kv=12.47 kw=50 kvar=10
-New Line.fused bus1=b bus2=q linecode=c
-Open Line.fused 1 2
-Open Line.tie 1
-Open Line.cable 2
-"""
 HEADER = "feeder,element,in_service,setting,scale,rating_scale\n"
-
-
-def read_grid(directory, commands=""):
-    directory.mkdir(exist_ok=True)
-    (directory / "f.dss").write_text(f"{MODEL}{commands}\nSet VoltageBases=[12.47 0.48]\nCalcVoltageBases\n")
-    rows, costs = (
-        [{"feeder": "f", "bus": 2, "model": "f.dss"}],
-        [{"feeder": "f", "element": "generator.lv", "cost_per_mwh": 1}],
-    )
-    write_grid_directory(directory, feeder_rows=rows, der_cost_rows=costs, optimize_discrete_controls=True)
-    return read_grid_directory(directory, process_count=1)
 
 
 @pytest.fixture(scope="module")
@@ -70,7 +27,7 @@ def directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def grid(directory):
-    return read_grid(directory)
+    return read_switching_grid(directory)
 
 
 def read_rows(directory, grid, *rows, feeder="f"):
@@ -103,7 +60,7 @@ def read_summary(files):
     ],
 )
 def test_forecast_equals_the_edited_model_and_the_engine(directory, grid, tmp_path, rows, commands):
-    forecast, edited = read_rows(directory, grid, *rows), read_grid(tmp_path, commands)
+    forecast, edited = read_rows(directory, grid, *rows), read_switching_grid(tmp_path, commands)
     files, expected = solve_grid(grid, forecast, process_count=1), solve_grid(edited, None, process_count=1)
     assert read_column(files, "boundaries", "p_mw", "feeder") == pytest.approx(
         read_column(expected, "boundaries", "p_mw", "feeder"), abs=1e-4
@@ -169,7 +126,7 @@ def test_bad_row_is_refused_by_name(directory, grid, rows, message):
 
 
 def test_model_of_an_earlier_release_opens_lines_and_names_the_remedy(directory, tmp_path):
-    grid = read_grid(tmp_path, "Edit Line.spare bus1=unconnected")
+    grid = read_switching_grid(tmp_path, "Edit Line.spare bus1=unconnected")
     grid = replace(grid, feeders=(replace(grid.feeders[0], switching=None),))
     forecast = read_rows(tmp_path, grid, "line.sectionalizer,false")
     assert_replay_agrees(tmp_path, grid, solve_grid(grid, forecast, process_count=1), forecast)

@@ -38,6 +38,15 @@ class ResultColumn:
 
 
 FEEDER_COLUMN = ResultColumn("feeder", bytes, "", "The feeder; null for the transmission network.")
+# A table ends with those of these columns that apply to it, if the transmission model has such names.
+NAME_COLUMNS = tuple(
+    ResultColumn(name, bytes, "", description, is_optional=True)
+    for name, description in (
+        ("name", "The name of the row's element in the transmission model; null without one."),
+        ("id", "Its identifier in a RAW or CGMES model."),
+        *((f"{key}_name", f"The name of {key} in that model.") for key in ("bus", "from_bus", "to_bus", "outage")),
+    )
+)
 
 
 @dataclass(frozen=True, eq=False)

@@ -12,7 +12,10 @@ from tdopf.model.transmission import Buses
 
 
 def apply_voltage_change_limits(
-    forecast: Forecast, settings: GridSettings, origin_pu: FloatArray | float = np.nan, interval_count: float = 1.0
+    forecast: Forecast,
+    settings: GridSettings,
+    origin_pu: FloatArray | float = np.nan,
+    interval_count: FloatArray | float = 1.0,
 ) -> Forecast:
     """Narrow each bus's limits to what it may reach from its measured voltage, or else from ``origin_pu``.
 

@@ -12,6 +12,7 @@ from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
+from tdopf.model.result_tables import NAME_COLUMNS
 from tdopf.results.element_rows import find_element_row, select_element_table
 from tdopf.service.handlers.parameters import GridName
 from tdopf.service.permissions import Access
@@ -58,7 +59,6 @@ async def get_series(gateway: Gateway, grid: GridName, element: _Element, start:
                 "case_id": case.case_id,
                 "model_number": case.model.number,
             }
-            | dict.fromkeys(table.schema)
             | pq.ParquetFile(pa.BufferReader(data))
             .read(use_threads=False)
             .slice(row_indices[case.model], 1)
@@ -72,5 +72,7 @@ async def get_series(gateway: Gateway, grid: GridName, element: _Element, start:
             batch = cases[offset : offset + _CASES_PER_FETCH]
             files = await asyncio.gather(*(gateway.catalog.read_result_file(case, table.file_name) for case in batch))
             rows += await gateway.compute_view(decode_rows, batch, files)
-    columns = (*_CASE_COLUMNS, *(ColumnInfo(each.name, each.unit, each.description) for each in table.columns))
-    return Series(element, table.name, columns, tuple(rows))
+    declared = (*table.columns, *(each for each in NAME_COLUMNS if any(each.name in row for row in rows)))
+    columns = (*_CASE_COLUMNS, *(ColumnInfo(each.name, each.unit, each.description) for each in declared))
+    empty_row = dict.fromkeys(column.name for column in columns)  # An earlier result lacks some columns.
+    return Series(element, table.name, columns, tuple(empty_row | row for row in rows))

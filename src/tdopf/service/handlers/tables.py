@@ -10,7 +10,7 @@ from tdopf.api.tables import ColumnInfo, TableRows
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.formats.result.files import decode_table
 from tdopf.model.errors import InputError
-from tdopf.model.result_tables import FEEDER_COLUMN, RESULT_TABLES, TABLES_BY_NAME, ResultTable
+from tdopf.model.result_tables import FEEDER_COLUMN, NAME_COLUMNS, RESULT_TABLES, TABLES_BY_NAME, ResultTable
 from tdopf.service.handlers.explanations import RowLimit
 from tdopf.service.handlers.parameters import CaseName, GridName
 from tdopf.service.handlers.results import open_result_file
@@ -70,6 +70,9 @@ def _select_rows(table: ResultTable, data: bytes, feeder: str | None, limit: int
         batches = source.iter_batches(max(limit, 1), use_threads=False)
         while len(rows) < min(limit, total_count):
             rows += next(batches).to_pylist()
-    declared = {column.name: ColumnInfo(column.name, column.unit, column.description) for column in table.columns}
+    declared = {
+        column.name: ColumnInfo(column.name, column.unit, column.description)
+        for column in (*table.columns, *NAME_COLUMNS)
+    }
     columns = tuple(declared.get(name) or ColumnInfo(name) for name in source.schema_arrow.names)
     return TableRows(table.name, table.description, columns, total_count, tuple(rows[:limit]))

@@ -31,6 +31,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
 from tdopf.formats.forecast.initial_state import InitialState
 from tdopf.formats.result.files import SUMMARY_FILE
+from tdopf.formats.result.names import add_names
 from tdopf.formats.result.violations import count_violations, encode_violations
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
@@ -90,7 +91,9 @@ class CaseRunner:
         except InfeasibleError as error:
             reason = str(error)
             with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
+                header = (await self._inputs.load_model(self._case.model)).header
                 table = await asyncio.to_thread(encode_violations, error.violations)
+                table = await asyncio.to_thread(add_names, header, table)
                 violations, violation_count = await self._services.blobs.put(table), count_violations(error.violations)
         except ParserExitError as error:
             self._confirm_error(error)

@@ -1,0 +1,92 @@
+"""A feeder's measured head power scales its loads."""
+
+import json
+
+import pytest
+
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.files import decode_table
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.model.element_index import index_grid
+from tdopf.model.errors import InputError
+from testbed.grids import write_grid_directory
+from tests.support.replay import assert_replay_agrees
+
+# The line loses 3% of the power, and one load follows the voltage. The generator is cheap, so it runs.
+MODEL = """\
+New Circuit.f basekv=12.47 bus1=src MVAsc3=2000 MVAsc1=2000
+New Line.main bus1=src bus2=a r1=2 x1=2 r0=2 x0=2
+New Line.switch bus1=a bus2=b switch=yes
+New Load.a bus1=a kv=12.47 kw=1500 kvar=500 model=2
+New Load.b bus1=b kv=12.47 kw=1000 kvar=200
+New Load.export bus1=a kv=12.47 kw=-100 kvar=0
+New PVSystem.a bus1=a kv=12.47 pmpp=500 kva=500 kvarmax=0 kvarmaxabs=0
+New Generator.a bus1=a kv=12.47 kw=300 minkvar=0 maxkvar=0
+Set VoltageBases=[12.47]
+CalcVoltageBases
+"""
+HEADER = "feeder,element,measured_p_mw,scale,in_service,measured_voltage_pu,voltage_min_pu,voltage_max_pu\n"
+FIXED_VOLTAGE = ",bus.2,,,,,1.03,1.03"
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("measurement")
+
+
+@pytest.fixture(scope="module")
+def grid(directory):
+    (directory / "f.dss").write_text(MODEL)
+    write_grid_directory(directory, feeder_rows=[{"feeder": "f", "bus": 2, "model": "f.dss"}], voltage_min_pu=0.9)
+    return read_grid_directory(directory, process_count=1)
+
+
+def parse_rows(grid, *rows):
+    return parse_forecast((HEADER + "\n".join(rows) + "\n").encode(), index_grid(grid))
+
+
+def read_outcome(files):
+    return decode_table(files["boundaries.parquet"])["p_mw"][0].as_py(), json.loads(files["summary.json"])["warnings"]
+
+
+@pytest.mark.parametrize("rows", [[], ["f,pvsystem.a,,0.4"], ["f,load.a,,0.1"], ["f,line.switch,,,false"]])
+@pytest.mark.parametrize("measured_mw", [2.3, -0.4])
+def test_draw_equals_the_measurement_while_setpoints_stay(directory, grid, rows, measured_mw):
+    measurements = (f"f,feeder,{measured_mw}", "f,generator.a,0.3", ",bus.2,,,,1.03,1.03,1.03")
+    forecast = parse_rows(grid, *measurements, *rows)
+    files = solve_grid(grid, forecast, process_count=1)
+    assert read_outcome(files)[0] == pytest.approx(measured_mw, abs=2e-4)
+    assert verify_result(grid, forecast, files).passed
+    assert not verify_result(grid, parse_rows(grid, FIXED_VOLTAGE, *rows), files).passed
+    if measured_mw > 0 and not rows:
+        assert_replay_agrees(directory, grid, files, forecast)
+
+
+def test_last_result_gives_the_outputs_and_the_voltage(grid):
+    forecast = parse_rows(grid, "f,feeder,2.3", FIXED_VOLTAGE)
+    with LocalSolver(grid, 1) as solver:
+        first, second = (solver.solve_forecast(forecast) for _ in range(2))
+    warning = (
+        "feeder f: measured_p_mw takes generator.a as idle, for lack of a last setpoint or their own measured_p_mw"
+    )
+    assert read_outcome(first) == (
+        pytest.approx(2.1, abs=0.01),
+        [warning],
+    )  # The generator starts, and the voltage rises.
+    assert read_outcome(second) == (pytest.approx(2.3, abs=2e-4), [])
+    assert verify_result(grid, forecast, second).passed
+
+
+@pytest.mark.parametrize("measured_mw", [-5, 2300])
+def test_impossible_measurement_keeps_the_forecast_loads(grid, measured_mw):
+    p_mw, warnings = read_outcome(solve_grid(grid, parse_rows(grid, f"f,feeder,{measured_mw}"), process_count=1))
+    assert p_mw == pytest.approx(read_outcome(solve_grid(grid, None, process_count=1))[0])
+    assert [text.startswith("feeder f: measured_p_mw is ignored") for text in warnings] == [True]
+
+
+@pytest.mark.parametrize(("row", "message"), [("f,load.a,1", "applies only to"), ("f,generator.*,1", "needs a named")])
+def test_bad_row_is_refused_by_name(grid, row, message):
+    with pytest.raises(InputError, match=f"data row 1 .*{message}"):
+        parse_rows(grid, row)
