@@ -305,9 +305,10 @@ class Client(FeederMethods, TokenMethods):
         query = {"before": before and format_case_name(before), "limit": limit}
         return self._gateways.request_json("GET", path, list[types.Case], query=query)
 
-    def read_forecast(self, grid: str, case_id: CaseId) -> CaseFile:
-        """Return the table of a case, as it was submitted."""
-        return self._gateways.get_case_file(format_path("grids", grid, "forecasts", format_case_name(case_id), "table"))
+    def read_forecast(self, grid: str, case_id: CaseId, *, submitted: bool = False) -> CaseFile:
+        """Return the table of a case; with ``submitted``, without the contributions that were merged into it."""
+        path = format_path("grids", grid, "forecasts", format_case_name(case_id), "table")
+        return self._gateways.get_case_file(path, query={"submitted": "true" if submitted else None})
 
     def read_initial_state(self, grid: str, case_id: CaseId) -> CaseFile:
         """Return the Parquet table of the state that a case started from, also if it failed."""
@@ -390,7 +391,7 @@ class Client(FeederMethods, TokenMethods):
 
     def _has_table(self, correction: types.Case, table: bytes) -> bool:
         with suppress(ExpiredError):
-            return self.read_forecast(correction.grid, correction.case_id) == table
+            return self.read_forecast(correction.grid, correction.case_id, submitted=True) == table
         try:  # A submission for an existing revision changes nothing, and is compared with the digest in its record.
             self.submit_forecast(correction.grid, table, correction.case_id)
         except ConflictError:

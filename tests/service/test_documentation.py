@@ -28,7 +28,11 @@ def read_examples(page_name):
 
 def test_examples_run(tmp_path):
     *quick_start, shutdown = read_examples("quick-start")
-    examples = [code for page in ("api", "studies", "monitoring", "operations") for code in read_examples(page)]
+    examples = [
+        code
+        for page in ("api", "studies", "monitoring", "access", "contributions", "operations")
+        for code in read_examples(page)
+    ]
     script = "".join([*quick_start, *examples, shutdown])
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
     try:

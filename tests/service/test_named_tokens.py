@@ -23,11 +23,12 @@ from testbed.service import (
 
 PRIVATE_ROUTES = [route for route in ROUTES if route.access]
 # Adding a name to one of these sets is a decision about what a limited token may learn.
-FEEDER_HANDLERS = {"get_feeder_setpoints", "get_voltage_profile", "export_opendss", "cancel_request"}
+FEEDER_HANDLERS = {"get_feeder_setpoints", "get_voltage_profile", "export_opendss", "wait_for_feeder_setpoints"}
+CONTRIBUTION_HANDLERS = {"contribute_rows", "withdraw_contribution", "list_contributions", "cancel_request"}
+FEEDER_HANDLERS |= CONTRIBUTION_HANDLERS
 GRIDLESS_HANDLERS = {"list_grids", "cancel_request"}
 STUDY_HANDLERS = {"submit_study", "replay_case", "replay_with_table", "create_batch", "submit_batch_study"}
 STUDY_HANDLERS |= {"cancel_batch", "get_grid_etag", "cancel_request"}
-CONTRIBUTION_HANDLERS = {"cancel_request"}
 
 
 def create_name():

@@ -23,7 +23,7 @@ class RecordingCatalog:
 
 def test_concurrent_downloads_of_one_file_share_a_read_and_a_reservation():
     async def run_scenario():
-        reader = ResultReader(catalog, Quota("max_download_bytes", 100))
+        reader = ResultReader(catalog, None, Quota("max_download_bytes", 100))
         async with AsyncExitStack() as downloads:
             for _ in range(200):
                 assert await downloads.enter_async_context(reader.open_file("first", "nodes.parquet")) == b"first"

@@ -18,7 +18,18 @@ TIME = format_interval(1)
 PATH_VALUES = {"name": "buses", "time": TIME, "base": TIME, "feeder": "radial", "file": "ders.parquet"}
 # Any other parameter, also one of a future route, is expected to accept ``latest``.
 OTHER_PARAMETERS = {"grid", "feeder", "file", "file_name", "kind", "limit", "wait", "deadline", "model", "scope"}
-OTHER_PARAMETERS |= {"request_id", "batch", "index", "label", "name", "element", "start", "end"}
+OTHER_PARAMETERS |= {
+    "request_id",
+    "batch",
+    "index",
+    "label",
+    "name",
+    "element",
+    "start",
+    "end",
+    "submitted",
+    "forecast_time",
+}
 CASE_PARAMETERS = [
     pytest.param(route, parameter, id=f"{route.handler.__name__}-{parameter.name}")
     for route in ROUTES

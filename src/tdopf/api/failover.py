@@ -14,7 +14,7 @@ from tdopf.api.probes import GatewayProbes, call_directly, start_thread
 
 T = TypeVar("T")
 
-_PROBE_INTERVAL_SECONDS = 0.4  # While a response is pending.
+PROBE_INTERVAL_SECONDS = 0.4  # While a response is pending.
 # The delay before each pass over all the gateways.
 _RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
 
@@ -22,7 +22,10 @@ _RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
 class Failover(Generic[T]):
     """The next attempt starts when the newest one fails, or when probes find a better gateway. Any attempt may win."""
 
-    def __init__(self, urls: list[str], probes: GatewayProbes, send_attempt: Callable[[str], T]) -> None:
+    def __init__(
+        self, urls: list[str], probes: GatewayProbes, send_attempt: Callable[[str], T], probe_seconds: float
+    ) -> None:
+        self._probe_seconds = probe_seconds
         self._urls = urls
         self._probes = probes
         self._send_attempt = send_attempt
@@ -58,7 +61,7 @@ class Failover(Generic[T]):
     def _wait_for_attempt_or_better_gateway(self, url: str) -> str | None:
         """Return a gateway to use instead of ``url``, or None when any attempt has ended."""
         attempts: list[Future[Any]] = list(self._running.values())
-        while not wait(attempts, _PROBE_INTERVAL_SECONDS, FIRST_COMPLETED).done:
+        while not wait(attempts, self._probe_seconds, FIRST_COMPLETED).done:
             if other_urls := self._list_idle_urls():
                 comparison = start_thread(partial(self._probes.find_better_gateway, url, other_urls))
                 wait([*attempts, comparison], return_when=FIRST_COMPLETED)

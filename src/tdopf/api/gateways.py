@@ -24,7 +24,7 @@ from tdopf.api.errors import (
     UnavailableError,
     create_error,
 )
-from tdopf.api.failover import Failover
+from tdopf.api.failover import PROBE_INTERVAL_SECONDS, Failover
 from tdopf.api.freshness import CaseFile, parse_freshness_headers
 from tdopf.api.preconditions import Precondition, Repetition
 from tdopf.api.probes import GatewayProbes
@@ -110,8 +110,8 @@ class GatewayPool:
     def get_bytes(self, path: str) -> bytes:
         return self.send_request("GET", path, httpx.Response.read)
 
-    def get_case_file(self, path: str) -> CaseFile:
-        return self.send_request("GET", path, _read_case_file)
+    def get_case_file(self, path: str, **options: Any) -> CaseFile:
+        return self.send_request("GET", path, _read_case_file, **options)
 
     def send_request(
         self,
@@ -169,6 +169,7 @@ class GatewayPool:
         body: bytes | BinaryIO = b"",
         wait_seconds: float = 0.0,
         next_token: str | None = None,
+        probe_seconds: float = PROBE_INTERVAL_SECONDS,
     ) -> T:
         """Return ``read_response`` of the first successful response. A response that breaks off is requested again.
 
@@ -207,7 +208,9 @@ class GatewayPool:
                 return read_response(response)
 
         first_index = self._preferred_index
-        failover = Failover(self._urls[first_index:] + self._urls[:first_index], self._probes, send_attempt)
+        failover = Failover(
+            self._urls[first_index:] + self._urls[:first_index], self._probes, send_attempt, probe_seconds
+        )
         try:
             url, attempt = failover.run_attempts(may_overlap=isinstance(body, bytes))  # Attempts cannot share a file.
         except UnavailableError:

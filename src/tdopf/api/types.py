@@ -150,6 +150,8 @@ class Case(StalenessFields, frozen=True):
     penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
     security: Security = None
     submitted_by: Annotated[str | None, Meta(description="The token's name; null in an earlier release's case.")] = None
+    contribution_count: Annotated[int, Meta(description="The feeders whose contributed rows its table has.")] = 0
+    excluded_contribution_count: int = 0
 
     def format_identity(self) -> str:
         """Return what distinguishes this case from one of the same ID in a later grid of the same name."""
@@ -287,6 +289,17 @@ class FeederSetpoints(FreshnessFields, frozen=True):
     shed_mw: Annotated[float, Meta(description="At nominal voltage.")] = 0.0
     shedding_cause: str | None = None
     case_id: str | None = None
+    contribution: Annotated[
+        Literal["merged", "excluded"] | None, Meta(description="Of the rows that were contributed for this feeder.")
+    ] = None
+
+    def format_etag(self) -> str:
+        return format_setpoints_etag(self.case_id or "", self.stale_reason or None)
+
+
+def format_setpoints_etag(case_id: str, stale_reason: str | None) -> str:
+    """Return the unquoted entity tag of a feeder's latest setpoints."""
+    return format_latest_etag(case_id, stale_reason)
 
 
 class NodeVoltage(Struct, frozen=True):

@@ -89,10 +89,11 @@ def _format_script_name(feeder: str) -> str:
 @click.argument("grid")
 @time_option
 @_output_file_option
+@click.option("--submitted", is_flag=True, help="Omit the contributions that were merged into the table.")
 @pass_client
-def export_forecast(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
-    """Write the CSV or Parquet table of a case, as it was submitted."""
-    table = client.read_forecast(grid, time)
+def export_forecast(client: "Client", grid: str, time: str, output_path: Path, submitted: bool, as_json: bool) -> None:
+    """Write the CSV or Parquet table that a case has solved."""
+    table = client.read_forecast(grid, time, submitted=submitted)
     _write_file(output_path, table, table.freshness, as_json)
 
 

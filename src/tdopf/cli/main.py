@@ -30,6 +30,8 @@ COMMAND_SECTIONS = {
     "Using a cluster": {
         "grid": ("grid:command", "Add, check, list, configure and delete grids."),
         "submit": ("cases:submit_forecast", "Submit a forecast."),
+        "contribute": ("feeders:contribute_rows", "Send or withdraw rows for your feeders in a coming forecast."),
+        "contributions": ("feeders:list_contributions", "List who has sent rows for a forecast, and their status."),
         "withdraw": ("cases:withdraw_case", "Withdraw a case that is not published."),
         "status": ("cases:show_case", "Show the status of one case."),
         "progress": ("monitoring:show_convergence", "Show the convergence of the running case."),

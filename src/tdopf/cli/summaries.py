@@ -90,6 +90,9 @@ def print_case(case: "Case") -> None:
             "Case": case.case_id,
             "Replay of": case.replay_of,
             "Submitted by": case.submitted_by,
+            "Contributions": f"{case.contribution_count:,} merged, {case.excluded_contribution_count:,} excluded"
+            if case.contribution_count or case.excluded_contribution_count
+            else None,
             "Status": case.status,
             "Stale": describe_staleness(get_freshness(case)),
             "Reason": case.reason,

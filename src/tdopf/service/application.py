@@ -26,6 +26,7 @@ from tdopf.service.handlers import (
     batches,
     cases,
     contingencies,
+    contributions,
     explanations,
     feeders,
     grids,
@@ -57,6 +58,7 @@ ROUTES = (
     *series.ROUTES,
     *feeders.ROUTES,
     *cases.ROUTES,
+    *contributions.ROUTES,
     *batches.ROUTES,
     *grids.ROUTES,
     *tokens.ROUTES,
@@ -164,11 +166,11 @@ class _Dispatcher:
     async def _serve_write(self, route: Route, request: web.Request) -> web.StreamResponse:
         gateway, request_id = self._gateway, requests.parse_request_id(request)
         arguments, is_admin = await route.parse_arguments(request), route.access is Access.ADMIN
-        conflict_keys = list_conflict_keys(request, arguments, is_admin=is_admin)
+        conflict_keys = list_conflict_keys(request, arguments, is_admin=is_admin) if route.is_conditional else None
         fence = WriteFence(
             gateway.access, request_id, conflict_keys, get_if_match(request), _describe_change(route, arguments)
         )
-        if conflict_keys:  # A cancellation is right however late it is.
+        if conflict_keys:  # A cancellation is right however late it is, and a contribution has no tag.
             await fence.check_request(gateway.context.etcd)
             if request.transport is None:
                 raise HttpError(503, "the client closed its connection before this write began")

@@ -3,12 +3,14 @@
 import asyncio
 from collections import defaultdict
 from dataclasses import replace
+from functools import cache
 
 from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
+from tdopf.cluster.inputs.contributions import ContributionTables
 from tdopf.cluster.inputs.loader import InputLoader, LoadedModel
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.storage.client import BlobClient
@@ -25,6 +27,9 @@ class InputCache:
         self._catalog = catalog
         self._blobs = blobs
         self._inputs_by_grid: dict[str, InputLoader] = defaultdict(lambda: InputLoader(catalog, blobs, parsers))
+        self.get_contribution_tables = cache(
+            lambda grid: ContributionTables(self._inputs_by_grid[grid], catalog, blobs, parsers)
+        )
         self._load_feeder_indices = alru_cache(maxsize=256)(self._read_feeder_indices)
         self._load_interval_hours = alru_cache(maxsize=256)(self._read_interval_hours)
         self._load_started_feeders = alru_cache(maxsize=2)(self._apply_initial_state)
@@ -44,9 +49,15 @@ class InputCache:
         ).forecast
 
     async def find_feeder_index(self, case: CaseRecord, feeder_name: str) -> int:
-        if (index := (await self._load_feeder_indices(case.model)).get(feeder_name.lower())) is not None:
+        return await self.find_model_feeder(case.grid, case.model, feeder_name)
+
+    async def find_model_feeder(self, grid: str, model: ModelVersion, feeder_name: str) -> int:
+        if (index := (await self._load_feeder_indices(model)).get(feeder_name.lower())) is not None:
             return index
-        raise NotFoundError(f"model version {case.model.number} of grid {case.grid!r} has no feeder {feeder_name!r}")
+        raise NotFoundError(f"model version {model.number} of grid {grid!r} has no feeder {feeder_name!r}")
+
+    async def has_feeder(self, model: ModelVersion, feeder_name: str) -> bool:
+        return feeder_name.lower() in await self._load_feeder_indices(model)
 
     async def load_feeder(self, case: CaseRecord, feeder_index: int) -> tuple[Feeder, FeederConditions]:
         """Return a feeder with the conditions that the forecast of ``case`` gave it."""

@@ -23,16 +23,16 @@ async def resolve_latest(catalog: Catalog, request: web.Request, grid: str) -> L
 
 def record_freshness(request: web.Request, latest: Latest) -> Freshness:
     """Make every response to ``request`` state the time and staleness of ``latest``."""
-    case, reason = latest.case, get_visible_stale_reason(latest)
+    case, reason = latest.case, get_stale_reason(latest, hides_failure=bool(PRINCIPAL.get().feeders))
     request[_FRESHNESS_KEY] = freshness = Freshness(case.forecast_time, case.revision, reason is not None, reason)
     request[_REVISION_KEY] = latest.revision
     return freshness
 
 
-def get_visible_stale_reason(latest: Latest) -> str | None:
+def get_stale_reason(latest: Latest, *, hides_failure: bool) -> str | None:
     """The reason for a failure, which follows the colon, can name any element of the grid."""
     reason = latest.stale_reason
-    return reason.partition(": ")[0] if reason and PRINCIPAL.get().feeders else reason
+    return reason.partition(": ")[0] if reason and hides_failure else reason
 
 
 def get_request_freshness(request: web.Request) -> Freshness | None:

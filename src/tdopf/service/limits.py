@@ -28,6 +28,7 @@ class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # By default, two intervals of the grid and at least ten minutes.
     max_future_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
     max_forecast_bytes: _PositiveInt = 512 << 20
+    max_contribution_bytes: _PositiveInt = 64 << 20
     # Of the tables being received or validated; as much again for priority forecasts.
     max_buffered_bytes: _PositiveInt = 1 << 30
     max_download_bytes: _PositiveInt = 2 << 30  # Of all the distinct result files being sent.

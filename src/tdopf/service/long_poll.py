@@ -38,19 +38,20 @@ class LongPolls:
         read_value: Callable[[], Awaitable[T]],
         is_expected: Callable[[T], bool],
         timeout_seconds: float,
+        shared_path: str | None = None,
     ) -> T:
         """Return the first value for which ``is_expected`` holds, or the value when ``timeout_seconds`` pass.
 
-        Requests with equal paths and the same resolved ``latest`` must have equivalent ``read_value`` functions. The
-        etcd watch only triggers a read: every returned value comes from a linearizable one that started during the
-        request.
+        Requests with the same resolved ``latest`` and equal paths, for which ``shared_path`` can stand, must have
+        equivalent ``read_value`` functions. The etcd watch only triggers a read: every returned value comes from a
+        linearizable one that started during the request.
         """
         if not timeout_seconds:
             return await read_value()
         expiry, token_name = time.monotonic() + timeout_seconds, PRINCIPAL.get().name
         self._quotas[token_name].check_available()
         latest = RESOLVED_LATEST.get()
-        path = f"{request.path} {latest.case.accepted_at}" if latest else request.path
+        path = f"{request.path} {latest.case.accepted_at}" if latest else shared_path or request.path
         while True:
             change_count = self._catalog.get_change_count(grid)
             value = await read_value()

@@ -40,7 +40,9 @@ class NamedTokenCopy:
     def find_principal(self, token: str) -> Principal | None:
         digest = compute_token_digest(token)
         if digest not in self._principals and (found := self.record.tokens.get(digest)):
-            self._principals[digest] = create_principal(found.name, found.actions, found.grids, found.feeders)
+            self._principals[digest] = create_principal(
+                found.name, found.actions, found.grids, found.feeders, found.created_at
+            )
         return self._principals.get(digest)
 
     def require_unchanged_tokens(self) -> Compare:

@@ -92,7 +92,7 @@ def _describe_operation(route: Route, schemas: Document) -> Document:
     }
     if route.is_conditional:
         operation["parameters"].append(_IF_MATCH_PARAMETER)
-    if route.case_parameter_names or route.path.endswith("/latest"):
+    if route.case_parameter_names or "/latest" in route.path:
         for status in contents.keys() & {route.status, 304}:
             operation["responses"][str(status)]["headers"] = _FRESHNESS_HEADERS
     if body := _describe_content(route.annotations.get("body", NoneType), route.request_media_types, schemas):

@@ -42,6 +42,7 @@ class Principal:
     actions: frozenset[str]
     grids: frozenset[str] = frozenset()  # Empty for every grid.
     feeders: frozenset[str] = frozenset()  # Empty for the whole of each grid.
+    created_at: float = 0.0  # Of a named token.
 
     @property
     def is_named(self) -> bool:
@@ -55,11 +56,11 @@ class Principal:
 
 
 def create_principal(
-    name: str, actions: Iterable[str], grids: Iterable[str] = (), feeders: Iterable[str] = ()
+    name: str, actions: Iterable[str], grids: Iterable[str] = (), feeders: Iterable[str] = (), created_at: float = 0.0
 ) -> Principal:
     """An action of a later release permits nothing."""
     included = frozenset(each for action in actions for each in _INCLUDED_ACTIONS.get(action, ()))
-    return Principal(name, included, frozenset(grids), frozenset(feeders))
+    return Principal(name, included, frozenset(grids), frozenset(feeders), created_at)
 
 
 SCOPE_PRINCIPALS = {scope: create_principal(scope, [scope]) for scope in ("read", "submit", "admin")}

@@ -91,12 +91,12 @@ def create_token_keys(scope: str) -> ConflictKeys:
 NAMED_TOKEN_KEYS = ConflictKeys("named-tokens", (f"{keys.WRITES}named-tokens",), (keys.NAMED_TOKEN_GENERATION,))
 
 
-def list_conflict_keys(request: web.Request, arguments: Mapping[str, Any], *, is_admin: bool) -> ConflictKeys | None:
-    """Return the keys of a write, which give the table of conflicts in docs/api.md; None for a cancellation."""
+def list_conflict_keys(request: web.Request, arguments: Mapping[str, Any], *, is_admin: bool) -> ConflictKeys:
+    """Return the keys of a write, which give the table of conflicts in docs/api.md."""
     if "scope" in arguments:
         return create_token_keys(arguments["scope"])
     if "grid" not in arguments:
-        return NAMED_TOKEN_KEYS if request.path.startswith("/v1/named-tokens") else None
+        return NAMED_TOKEN_KEYS
     grid, is_deletion = arguments["grid"], request.method == "DELETE"
     common, route = create_grid_keys(grid), "-".join(request.rel_url.parts[2::2])
     if is_admin:

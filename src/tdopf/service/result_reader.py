@@ -10,7 +10,10 @@ import pyarrow as pa
 from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.contributions import read_merge_record
 from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.formats.codec import decode_value
 from tdopf.formats.result.contingencies import SECURITY_FILES, ContingencyReport, convert_security_report
 from tdopf.formats.result.files import split_table_by_feeder
@@ -21,7 +24,7 @@ _SETPOINT_TABLES = (BOUNDARIES, DERS, DEVICES, SHEDDING)
 
 
 class ResultReader:
-    def __init__(self, catalog: Catalog, download_bytes: Quota) -> None:
+    def __init__(self, catalog: Catalog, blobs: BlobClient, download_bytes: Quota) -> None:
         self._catalog = catalog
         self._download_bytes = download_bytes
         self._open_files: dict[Hashable, tuple[asyncio.Task[bytes], ExitStack]] = {}
@@ -29,7 +32,14 @@ class ResultReader:
         self.read_small_file = alru_cache(maxsize=12)(catalog.read_result_file)  # Of a few megabytes.
         # For the tables from which every feeder's controller selects its own rows.
         self.read_feeder_tables = alru_cache(maxsize=8)(self._split_feeder_tables)
+        self.read_merge_record = alru_cache(maxsize=8)(partial(read_merge_record, blobs))
+        self.read_contribution_statuses = alru_cache(maxsize=8)(self._index_contributions)
         self.read_contingencies = alru_cache(maxsize=4)(self._decode_contingencies)
+
+    async def _index_contributions(self, ref: BlobRef) -> dict[str, str]:
+        record = await self.read_merge_record(ref)
+        statuses = {each.feeder: "merged" for each in record.merged}
+        return statuses | {each.contribution.feeder: "excluded" for each in record.excluded}
 
     async def _decode_contingencies(self, case: CaseRecord) -> ContingencyReport:
         if case.security:

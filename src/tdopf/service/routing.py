@@ -91,7 +91,8 @@ class Route:
     @property
     def is_conditional(self) -> bool:
         """Whether it is a write that accepts ``If-Match``."""
-        return self.method != "GET" and any(each in self.path for each in ("{grid}", "{scope}", "/named-tokens"))
+        is_write = self.method != "GET" and self.effective_reach is not Reach.FEEDER  # Such a token gets no tag.
+        return is_write and any(each in self.path for each in ("{grid}", "{scope}", "/named-tokens"))
 
     def names_latest(self, arguments: dict[str, Any]) -> bool:
         return any(arguments.get(name) == LATEST for name in self.case_parameter_names)

@@ -3,9 +3,9 @@
 import asyncio
 import re
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, contextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
@@ -49,6 +49,7 @@ _MAX_PENDING_VIEWS = 128
 _MAX_COMPARISONS = 8  # Each holds the tables of two results.
 _MAX_VALIDATIONS = 256
 _MAX_VALIDATIONS_PER_GRID = 16
+_MAX_CONTRIBUTIONS_PER_TOKEN = 64
 
 
 class Gateway:
@@ -70,6 +71,10 @@ class Gateway:
         self._grid_validations: dict[str, PartitionedResource[Quota]] = defaultdict(
             lambda: partition_resource(partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID))
         )
+        # By token name.
+        self._contributions: dict[str, tuple[Quota, asyncio.Lock]] = defaultdict(
+            lambda: (Quota("pending contributions of the token", _MAX_CONTRIBUTIONS_PER_TOKEN), asyncio.Lock())
+        )
         self.table_writer = BackgroundTableWriter(self.priority, context.blobs)
         self.bundle_bytes = Quota(
             "max_concurrent_imports * max_bundle_bytes",
@@ -80,7 +85,7 @@ class Gateway:
         self.last_imports: dict[str, tuple[bytes, StoredModel]] = {}
         self.long_polls = LongPolls(self.catalog, self.admission.scheduler, self.settings.max_long_polls)
         self.download_bytes = Quota("max_download_bytes", self.settings.max_download_bytes)
-        self.results = ResultReader(self.catalog, self.download_bytes)
+        self.results = ResultReader(self.catalog, context.blobs, self.download_bytes)
         self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
         self.comparisons = Quota("concurrent comparisons", _MAX_COMPARISONS)
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
@@ -93,6 +98,14 @@ class Gateway:
     def reserve_validation(self, grid: str) -> Iterator[None]:
         with self._validations.get_partition().reserve(), self._grid_validations[grid].get_partition().reserve():
             yield
+
+    @asynccontextmanager
+    async def reserve_contribution(self) -> AsyncIterator[None]:
+        """Wait for the token's earlier contributions, so that it holds one table and one parser process at most."""
+        quota, lock = self._contributions[PRINCIPAL.get().name]
+        with quota.reserve():
+            async with lock:
+                yield
 
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Run a reader's computation off the event loop, in a queue that submissions never wait in."""

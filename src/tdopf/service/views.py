@@ -68,4 +68,6 @@ def describe_case(case: CaseRecord) -> Case:
         penalty_cost=case.penalty_cost,
         security=case.security,
         submitted_by=case.submitted_by,
+        contribution_count=case.contribution_count,
+        excluded_contribution_count=case.excluded_contribution_count,
     )

@@ -302,7 +302,8 @@ class GridStore:
             return conditions
         with _report_collected_blob(f"case {case.case_id}"):
             if is_queued:
-                await self._blobs.require_stored([case.forecast, case.model.manifest])
+                tables = case.forecast, case.submitted_forecast, case.contributions
+                await self._blobs.require_stored([*filter(None, tables), case.model.manifest])
             elif report:
                 await self._blobs.require_stored([report])
             elif case.result:

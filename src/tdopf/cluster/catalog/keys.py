@@ -56,6 +56,11 @@ def format_model_key(grid: str, number: int) -> str:
     return f"{format_model_prefix(grid)}{number:010d}"
 
 
+def format_contribution_prefix(grid: str) -> str:
+    """Return the prefix of each feeder's FeederContributions, which its name follows."""
+    return f"{ROOT}contributions/{grid}/"
+
+
 def format_list_prefix(grid: str, *, studies: bool) -> str:
     return f"{ROOT}{'studies-by-time' if studies else 'cases'}/{grid}/"
 
@@ -87,7 +92,7 @@ def format_study_list_key(grid: str, received_at: float, case_id: str) -> str:
 def list_grid_ranges(grid: str) -> list[tuple[str, str]]:
     """Return the [start, end) ranges of the keys that, with its GridRecord, are a grid's durable state."""
     prefixes = [format_list_prefix(grid, studies=studies) for studies in (False, True)]
-    prefixes += [format_case_key(grid, STUDY_ID_PREFIX), format_model_prefix(grid)]
+    prefixes += [format_case_key(grid, STUDY_ID_PREFIX), format_model_prefix(grid), format_contribution_prefix(grid)]
     prefixes += [f"{prefix}{grid}/" for prefix in (BATCHES, BATCH_STATUSES, STUDY_ENTRIES)]
     return [*((prefix, get_prefix_end(prefix)) for prefix in prefixes), (ARCHIVES + grid, f"{ARCHIVES}{grid}\0")]
 

@@ -33,6 +33,22 @@ class ModelVersion(Struct, frozen=True):
     blob_format_version: int = 1  # As in the manifest.
 
 
+class Contribution(Struct, frozen=True, array_like=True):
+    """The forecast rows that an operator has sent for one feeder and one time."""
+
+    feeder: str
+    forecast_time: datetime
+    rows: BlobRef  # FeederRows.data
+    row_count: int
+    submitted_by: str  # The name of the token.
+    token_created_at: float
+    received_at: float
+
+
+class FeederContributions(Struct, frozen=True):
+    contributions: tuple[Contribution, ...]
+
+
 class CaseRecord(Struct, frozen=True, omit_defaults=True):
     grid: str
     case_id: str  # format_case_id(...) for a forecast, "study-..." for a study or a replay.
@@ -83,6 +99,17 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     submitted_by: str | None = None  # The name of the token. An older host may drop it.
     look_ahead_minutes: float = 0.0
     has_plan_fallback: bool = False  # It has advisory intervals, but was solved without a plan.
+    # Set if a forecast had contributions, which needs every host upgraded. ``forecast`` is then the merged table.
+    submitted_forecast: BlobRef | None = None  # Only if it differs from ``forecast``.
+    contributions: BlobRef | None = None  # A MergeRecord.
+    contribution_count: int = 0
+    excluded_contribution_count: int = 0
+    restarted_at: float | None = None  # When it last got a table with fewer contributions.
+
+    @property
+    def own_table(self) -> BlobRef:
+        """The table as it was submitted."""
+        return self.submitted_forecast or self.forecast
 
     @property
     def sequence_time(self) -> datetime:

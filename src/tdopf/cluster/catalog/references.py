@@ -9,7 +9,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, decode_index, decode_page
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.manifests import ModelManifest
-from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, ModelVersion
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, Contribution, FeederContributions, ModelVersion
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import map_concurrently
@@ -57,6 +57,10 @@ class ReferenceWalker:
         batches = [json.decode(value, type=BatchRecord) for value in grid.select_values(keys.BATCHES)]
         models.update(batch.model for batch in batches)
         yield [batch.initial_state for batch in batches if batch.initial_state]
+        contributions: list[Contribution] = []
+        for value in grid.select_values(keys.format_contribution_prefix(record.name)):
+            contributions += json.decode(value, type=FeederContributions).contributions
+        yield [each.rows for each in contributions]
         async for cases in self._iterate_cases(grid, index):
             models.update(case.model for case in cases)
             blob_lists = await map_concurrently(self.list_case_blobs, cases, _CONCURRENT_READS)
@@ -69,6 +73,7 @@ class ReferenceWalker:
         refs: list[BlobRef | None] = []
         if self._lists_expired or not case.result_expired:
             refs += (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
+            refs += (case.submitted_forecast, case.contributions)
         has_nodes = self._lists_node_voltages and (self._lists_expired or not case.nodes_expired)
         if case.result and has_nodes and (data := await self._read_unless_lost(case.result, self.lost_manifests)):
             refs += self.list_node_blobs(data)

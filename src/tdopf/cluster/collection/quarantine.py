@@ -79,7 +79,7 @@ class _SharedBlobWalker(ReferenceWalker):
 
     async def list_case_blobs(self, case: CaseRecord) -> list[BlobRef]:
         if self._has_lost_cases:
-            refs = (case.forecast, case.initial_state, case.violations, case.contingencies)
+            refs = (case.forecast, case.initial_state, case.violations, case.contingencies, case.submitted_forecast)
             self.shared_digests.add_blobs(filter(None, refs))
         return await super().list_case_blobs(case)
 

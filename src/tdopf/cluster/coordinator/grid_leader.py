@@ -11,6 +11,7 @@ from tdopf.cluster.catalog.errors import GridDeletedError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
+from tdopf.cluster.coordinator.cases.exclusion import TIMEOUT_FAILURE, compute_attempt_timeout, exclude_contributions
 from tdopf.cluster.coordinator.cases.executor import TRANSIENT_ERRORS
 from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
@@ -21,6 +22,7 @@ from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableErr
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.model.case_status import CaseStatus
@@ -104,7 +106,14 @@ class _GridLeader:
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return
         runner = CaseRunner(self._services, self._create_owner(grid, case), self._inputs, grid, case)
-        await run_until_first_completes(runner.finish_case(), self._wait_until_abandoned(case, change_count))
+        try:
+            async with asyncio.timeout(compute_attempt_timeout(grid, case, CLUSTER_CLOCK.get_time())) as timeout:
+                await run_until_first_completes(runner.finish_case(), self._wait_until_abandoned(case, change_count))
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            failed = transitions.mark_failed(case, TIMEOUT_FAILURE, CLUSTER_CLOCK.get_time())
+            await exclude_contributions(self._services, self._leadership, self._inputs, grid.id, failed)
         self._services.background.start(self._advance_mark())
 
     async def _wait_until_abandoned(self, case: CaseRecord, change_count: int) -> None:

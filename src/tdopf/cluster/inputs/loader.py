@@ -76,7 +76,7 @@ class InputLoader:
             stored_version=self._catalog.get_table_version(),
         )
         reply = await self._parsers.parse_table(job)
-        await self._check_limit_rows(model, reply.unchecked_overrides, source)
+        await self.check_limit_rows(model, reply.unchecked_overrides, source)
         return reply.warnings
 
     async def validate_submission(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
@@ -87,15 +87,17 @@ class InputLoader:
         )
         self._submissions = {(version, ref, TABLE_VERSION): parsing}
         forecast = (await asyncio.shield(parsing)).forecast
-        await self._check_limit_rows(model, list_unchecked_overrides(forecast), source)
+        await self.check_limit_rows(model, list_unchecked_overrides(forecast), source)
         return forecast.warnings
 
     async def validate_stored_table(self, version: ModelVersion, ref: BlobRef, table_version: int) -> None:
         """Like ``validate_table``, with the parse that ``load_forecast`` makes."""
         forecast = (await self.load_forecast(version, ref, table_version)).forecast
-        await self._check_limit_rows(await self.load_model(version), list_unchecked_overrides(forecast), _STORED_SOURCE)
+        await self.check_limit_rows(await self.load_model(version), list_unchecked_overrides(forecast), _STORED_SOURCE)
 
-    async def _check_limit_rows(self, model: LoadedModel, unchecked: dict[int, FeederOverrides], source: str) -> None:
+    async def check_limit_rows(
+        self, model: LoadedModel, unchecked: dict[int, FeederOverrides], source: str, *, is_whole_table: bool = True
+    ) -> None:
         refs, problems = list(model.blobs.values()), []
         keys = await asyncio.to_thread(
             lambda: {(refs[k], compute_switching_key(each)): k for k, each in unchecked.items()}
@@ -110,7 +112,7 @@ class InputLoader:
             for data, index in zip(await self._blobs.get_many([refs[index] for index in batch]), batch, strict=True):
                 problems += await asyncio.to_thread(check_feeder, data, unchecked[index])
         raise_row_problems(source, problems)
-        if keys:
+        if keys and is_whole_table:
             self._valid_switching = {key for key in keys if key[1] is not None}
 
     async def _iterate_feeders(self, refs: Sequence[BlobRef]) -> AsyncIterator[Feeder]:

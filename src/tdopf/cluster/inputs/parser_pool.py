@@ -5,7 +5,7 @@ import socket
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tdopf.cluster.catalog.priority import PartitionedResource
 from tdopf.cluster.inputs.parser_process import (
@@ -20,6 +20,7 @@ from tdopf.cluster.inputs.parser_process import (
 from tdopf.cluster.inputs.parser_socket import ParserSocket
 from tdopf.cluster.runtime.process import kill_if_paused
 from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.forecast.contributions import FeederRows
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.element_index import GridIndex
 from tdopf.model.errors import InputError
@@ -44,6 +45,8 @@ class ParseJob:
     returns_forecast: bool
     table_version: int = TABLE_VERSION
     stored_version: int = TABLE_VERSION  # See ``parse_forecast``.
+    is_contribution: bool = False  # The reply then has ``feeder_rows`` too.
+    contributions: list[FeederRows] = field(default_factory=list)  # If any, the table is only merged with them.
 
 
 class _Parser:
@@ -71,6 +74,8 @@ class _Parser:
             job.returns_forecast,
             niceness,
             job.stored_version,
+            job.is_contribution,
+            job.contributions,
         )
         send_frame(self.connection, encode_value(request))
         if has_index:
@@ -138,6 +143,8 @@ class ParserPool:
         self._partitions = PartitionedResource(
             _Partition(self._launcher, niceness=0), _Partition(self._launcher, _BACKGROUND_NICENESS)
         )
+        # An operator's table then delays no forecast or study, and its index evicts none of theirs.
+        self._contribution_partition = _Partition(self._launcher, _BACKGROUND_NICENESS)
 
     async def monitor_launcher(self) -> None:
         """Run until cancelled. Raise if the launcher exits, since only a restart of the node can replace it."""
@@ -153,7 +160,8 @@ class ParserPool:
 
     async def parse_table(self, job: ParseJob) -> ParseReply:
         """The reply has the forecast if ``job.returns_forecast``. Raise ``InputError`` if the table is invalid."""
-        reply = await self._partitions.get_partition().submit_job(job)
+        partition = self._contribution_partition if job.is_contribution else self._partitions.get_partition()
+        reply = await partition.submit_job(job)
         if reply.resource_error:
             raise ChildProcessError(f"a parser process lacks memory or threads: {reply.resource_error}")
         if reply.problems:
@@ -163,5 +171,5 @@ class ParserPool:
     def close(self) -> None:
         """Stop the launcher, and with it every parser."""
         self._launcher.close()
-        for partition in self._partitions:
+        for partition in (*self._partitions, self._contribution_partition):
             partition.close()

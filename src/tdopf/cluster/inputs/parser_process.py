@@ -16,6 +16,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.forecast.contributions import FeederRows, merge_contributions, split_contribution
 from tdopf.formats.forecast.limit_rows import list_unchecked_overrides
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.memory_limit import limit_memory_growth
@@ -46,6 +47,8 @@ class ParseRequest(Struct, frozen=True):
     returns_forecast: bool
     niceness: int
     stored_version: int
+    is_contribution: bool
+    contributions: list[FeederRows]
 
 
 class ParseReply(Struct, frozen=True):
@@ -54,6 +57,8 @@ class ParseReply(Struct, frozen=True):
     # Of a reply without a forecast. The overrides are those that check_limit_rows must see, by feeder index.
     warnings: tuple[str, ...] = ()
     unchecked_overrides: dict[int, FeederOverrides] = {}
+    feeder_rows: list[FeederRows] = []  # Of a contribution.
+    merged_table: bytes = b""  # Of a request with contributions. Only ``warnings`` is set besides.
     is_last: bool = False  # The parser ran out of memory or threads, and exits.
     resource_error: str = ""  # The cause, if that is a limit of the host and not the table's memory limit.
 
@@ -145,20 +150,27 @@ def _can_start_thread() -> bool:
     return True
 
 
+def _process_table(request: ParseRequest, table: bytes, index: GridIndex) -> ParseReply:
+    if request.contributions:
+        merged_table, warnings = merge_contributions(table, request.contributions, index, request.source)
+        return ParseReply(merged_table=merged_table, warnings=warnings)
+    feeder_rows = split_contribution(table, index, request.source) if request.is_contribution else []
+    forecast = parse_forecast(table, index, request.source, request.table_version, request.stored_version)
+    if request.returns_forecast:
+        return ParseReply(forecast)
+    unchecked = list_unchecked_overrides(forecast)
+    return ParseReply(warnings=forecast.warnings, unchecked_overrides=unchecked, feeder_rows=feeder_rows)
+
+
 def _answer_request(connection: socket.socket, request: ParseRequest, index: GridIndex) -> bool:
     """Return whether this process can parse another table."""
     table = receive_frame(connection)
-    memory_limit = compute_memory_limit(len(table), index)
+    memory_limit = compute_memory_limit(len(table) + sum(len(rows.data) for rows in request.contributions), index)
     signal.alarm(PARSE_TIMEOUT_SECONDS)
     is_own_limit = False
     try:
         with limit_memory_growth(memory_limit) as is_own_limit:
-            forecast = parse_forecast(table, index, request.source, request.table_version, request.stored_version)
-        reply = (
-            ParseReply(forecast)
-            if request.returns_forecast
-            else ParseReply(warnings=forecast.warnings, unchecked_overrides=list_unchecked_overrides(forecast))
-        )
+            reply = _process_table(request, table, index)
     except InputError as error:
         reply = ParseReply(problems=error.problems)
     except (MemoryError, OSError, RuntimeError) as error:

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from tdopf.formats.forecast.names import SOURCE_ROW_COLUMN, ResolvedRows, describe_row, resolve_rows
 from tdopf.formats.forecast.rules import VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.identifiers import normalize_name
 from tdopf.model.name_hashing import NOT_FOUND
@@ -68,14 +68,12 @@ def iterate_advisory_tables(table: pa.Table, offsets: FloatArray, index: GridInd
     last row that contributed to it.
     """
     rows = resolve_rows(table, index)
-    keys = _assign_keys(rows, index)
+    keys = assign_keys(rows, index)
     positions = np.full(keys.max() + 1, NOT_FOUND, np.int64)  # By key: the index into source_rows and cells.
     source_rows, names = np.empty(0, np.int64), rows.names.combine_chunks()
     columns = {name: table[name].cast(pa.float64()).to_numpy() for name in _list_used_columns(table)}
     is_kept = _remove_binding_values(columns, len(table))
-    if "q_mvar" in columns and (columns["q_mvar"] == 0).any():  # It only fills the cell of a source.
-        is_source = np.isin(index.target_kind[rows.target] % WHOLE_CLASS, _SOURCES) & (rows.target != NOT_FOUND)
-        columns["q_mvar"] = np.where(is_source & (columns["q_mvar"] == 0), np.nan, columns["q_mvar"])
+    clear_source_fillers(columns, rows.target, index)
     cells = {name: np.empty(0) for name in columns}
     for offset in [0.0, *list_advisory_offsets(offsets)]:
         own_rows = np.flatnonzero((offsets == offset) & is_kept)
@@ -83,12 +81,19 @@ def iterate_advisory_tables(table: pa.Table, offsets: FloatArray, index: GridInd
         source_rows = np.pad(source_rows, (0, row_count - len(source_rows)))
         source_rows[own_positions] = own_rows
         own_cells = {name: values[own_rows] for name, values in columns.items()}
-        cells = _merge_cells(cells, own_cells, own_positions, row_count)
+        cells = merge_cells(cells, own_cells, own_positions, row_count)
         if offset:
             merged = names.take(source_rows).append_column(SOURCE_ROW_COLUMN, pa.array(source_rows))
             for name, values in cells.items():
                 merged = merged.append_column(name, pa.array(values, from_pandas=True))
             yield offset, merged
+
+
+def clear_source_fillers(columns: dict[str, FloatArray], targets: IndexArray, index: GridIndex) -> None:
+    """Empty each source's ``q_mvar`` of 0, which only fills its cell."""
+    if "q_mvar" in columns and (columns["q_mvar"] == 0).any():
+        is_source = np.isin(index.target_kind[targets] % WHOLE_CLASS, _SOURCES) & (targets != NOT_FOUND)
+        columns["q_mvar"] = np.where(is_source & (columns["q_mvar"] == 0), np.nan, columns["q_mvar"])
 
 
 def _list_used_columns(table: pa.Table) -> list[str]:
@@ -105,7 +110,7 @@ def _remove_binding_values(columns: dict[str, FloatArray], row_count: int) -> Bo
     return is_kept
 
 
-def _assign_keys(rows: ResolvedRows, index: GridIndex) -> IntegerArray:
+def assign_keys(rows: ResolvedRows, index: GridIndex) -> IntegerArray:
     """Return one number per row, which is equal for the rows that name the same element under the same feeder."""
     target_count = len(index.target_kind)
     keys = rows.target + target_count * (rows.owner == len(index.header.feeder_names) + 1)
@@ -134,7 +139,7 @@ def _assign_positions(positions: IntegerArray, keys: IntegerArray, row_count: in
     return own_positions, row_count + int(appended_count)
 
 
-def _merge_cells(
+def merge_cells(
     inherited: dict[str, FloatArray], own: dict[str, FloatArray], positions: IntegerArray, row_count: int
 ) -> dict[str, FloatArray]:
     is_given = {name: ~np.isnan(values) for name, values in own.items()}

@@ -66,7 +66,7 @@ from tdopf.formats.forecast.versions import (
     VERSION_4_VALUE_COLUMNS,
 )
 from tdopf.formats.tables.problems import MAX_PROBLEMS_PER_RULE, ProblemList
-from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
+from tdopf.formats.tables.reader import Column, ColumnKind, Table, parse_table, read_file
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
@@ -163,6 +163,17 @@ def compute_forecast_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
+def parse_forecast_table(data: bytes, source: str, table_version: int = TABLE_VERSION) -> Table:
+    """Return the typed cells of CSV or Parquet ``data``, without resolving its names."""
+    pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
+    is_lenient = table_version <= LENIENT_TABLE_VERSION
+    columns, ignores_synonyms = _VALUE_COLUMNS_BY_VERSION[table_version], table_version <= SYNONYM_TABLE_VERSION
+    columns = columns if ignores_synonyms else [*columns, Column(OFFSET_COLUMN, ColumnKind.NUMBER)]
+    return parse_table(
+        data, source, [*_NAME_COLUMNS, *columns], is_lenient=is_lenient, ignores_synonyms=ignores_synonyms
+    )
+
+
 def parse_forecast(
     data: bytes,
     index: GridIndex,
@@ -175,13 +186,7 @@ def parse_forecast(
     The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``. During an upgrade, a table
     is checked by the newest rules but solved by those of ``stored_version``, so it must not need later ones.
     """
-    pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
-    is_lenient = table_version <= LENIENT_TABLE_VERSION
-    columns, ignores_synonyms = _VALUE_COLUMNS_BY_VERSION[table_version], table_version <= SYNONYM_TABLE_VERSION
-    columns = columns if ignores_synonyms else [*columns, Column(OFFSET_COLUMN, ColumnKind.NUMBER)]
-    table = parse_table(
-        data, source, [*_NAME_COLUMNS, *columns], is_lenient=is_lenient, ignores_synonyms=ignores_synonyms
-    )
+    table, is_lenient = parse_forecast_table(data, source, table_version), table_version <= LENIENT_TABLE_VERSION
     warnings = list(table.warnings)
     if (offsets := read_offsets(table.data, source)) is None:
         return _resolve_interval(table.data, index, source, warnings, is_lenient, stored_version)

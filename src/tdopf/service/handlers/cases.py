@@ -1,11 +1,11 @@
 """Submission and status of forecasts, studies and replays."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import ExitStack, asynccontextmanager
 from datetime import UTC, datetime
 from functools import partial
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
 from aiohttp import web
 from msgspec import Meta
@@ -19,6 +19,7 @@ from tdopf.api.types import (
     Case,
     detect_table_media_type,
 )
+from tdopf.cluster.catalog.contributions import read_contributions
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, GridDeletedError, NotFoundError
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
@@ -28,12 +29,14 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
+from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, PageStart, RequestId, Wait
 from tdopf.service.leader_validation import ingest_priority_table
 from tdopf.service.limits import iterate_body
+from tdopf.service.merging import ingest_forecast
 from tdopf.service.outdated_models import check_model_is_current
 from tdopf.service.permissions import PRINCIPAL, Access
 from tdopf.service.preconditions import require_upgraded_hosts
@@ -41,6 +44,8 @@ from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway, require_expected_case
 from tdopf.service.views import describe_case
+
+T = TypeVar("T")
 
 ROUTES = RouteTable("Cases")
 
@@ -66,27 +71,31 @@ async def submit_forecast(
     """Submit a forecast, or a correction of the newest one.
 
     Replies once the table is validated and on a majority of the storage nodes. The same bytes again give the same case.
-    Other bytes for that time, or a time older than the newest accepted one, give 409.
+    Other bytes for that time, or a time older than the newest accepted one, give 409. The contributions for that time
+    are merged into it.
     """
     forecast_time, revision = parse_revision(time)
     received_at, record = await asyncio.gather(CLUSTER_CLOCK.confirm_time(), gateway.catalog.get_grid(grid))
-    _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
+    check_not_too_far_ahead(gateway, record, forecast_time, received_at)
     plan = await gateway.catalog.plan_submission(record, forecast_time, revision)
     if get_work_class() is WorkClass.PRIORITY and plan.new_revision is not None:
         _pause_background_work(gateway)
-    async with receive_table(gateway, request) as table:
+    reading = read_contributions(gateway.context.etcd, grid, forecast_time)
+    async with _run_concurrently(reading) as contributions, receive_table(gateway, request) as table:
         if plan.existing_cases:  # A repetition is not validated again, because the model may have changed.
             ref = await asyncio.to_thread(compute_blob_ref, table)
-            if existing := next((case for case in plan.existing_cases if case.forecast == ref), None):
+            if existing := next((case for case in plan.existing_cases if case.own_table == ref), None):
                 return describe_case(await gateway.catalog.get_case(record.id, existing.case_id))
         if plan.new_revision is None:
             case_id = format_case_id(forecast_time, revision or 0)
             raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
-        forecast, warnings = await _validate_and_store(gateway, record, table, file_name)
+        ingest_table = partial(_validate_and_store, gateway, record, file_name=file_name)
+        merged, warnings = await ingest_forecast(gateway, record, table, file_name, await contributions, ingest_table)
     case = await gateway.catalog.accept_forecast(
         record.id,
         forecast_time,
-        forecast,
+        merged.forecast,
+        merged=merged,
         model=record.model,
         received_at=received_at,
         deadline_seconds=deadline,
@@ -141,13 +150,13 @@ async def list_forecasts(
     response_media_types=TABLE_MEDIA_TYPES,
 )
 async def get_forecast_table(
-    gateway: Gateway, request: web.Request, grid: GridName, time: CaseName
+    gateway: Gateway, request: web.Request, grid: GridName, time: CaseName, submitted: bool = False
 ) -> web.StreamResponse:
-    """Download the table of a case, as it was submitted."""
+    """Download the table of a case. With `submitted`, it lacks the contributions that were merged into it."""
     case = await gateway.find_case(grid, time)
     if case.result_expired:
         raise ExpiredError(f"the table of case {case.case_id} of grid {grid!r} is past its retention period")
-    async with gateway.open_blob(case.forecast) as table:
+    async with gateway.open_blob(case.own_table if submitted else case.forecast) as table:
         return await send_file(request, table, detect_table_media_type(table))
 
 
@@ -347,7 +356,7 @@ def _pause_background_work(gateway: Gateway) -> None:
         gateway.context.rpc.call(coordinator.address, EXPECT_FORECAST, None, timeout=_NOTICE_TIMEOUT_SECONDS)
 
 
-def _check_not_too_far_ahead(gateway: Gateway, grid: GridRecord, forecast_time: datetime, now: float) -> None:
+def check_not_too_far_ahead(gateway: Gateway, grid: GridRecord, forecast_time: datetime, now: float) -> None:
     """A mistyped time would be published as fresh, and would block every forecast until that time."""
     max_seconds = gateway.settings.max_future_seconds
     if max_seconds is None:
@@ -360,13 +369,25 @@ def _check_not_too_far_ahead(gateway: Gateway, grid: GridRecord, forecast_time: 
 
 
 @asynccontextmanager
-async def receive_table(gateway: Gateway, request: web.Request) -> AsyncIterator[bytes]:
+async def _run_concurrently(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[asyncio.Task[T]]:
+    task = asyncio.create_task(coroutine)
+    try:
+        yield task
+    finally:
+        await cancel_tasks([task])
+
+
+@asynccontextmanager
+async def receive_table(
+    gateway: Gateway, request: web.Request, setting_name: str = "max_forecast_bytes"
+) -> AsyncIterator[bytes]:
     """Yield the request body, which counts against ``max_buffered_bytes`` until the context exits."""
+    max_bytes = getattr(gateway.settings, setting_name)
     with ExitStack() as reservations:
         chunks, quota = [], gateway.buffered_bytes.get_partition()
-        if (declared_bytes := request.content_length or 0) <= gateway.settings.max_forecast_bytes:
+        if (declared_bytes := request.content_length or 0) <= max_bytes:
             quota.check_available(declared_bytes)
-        async for chunk in iterate_body(request, "max_forecast_bytes", gateway.settings.max_forecast_bytes):
+        async for chunk in iterate_body(request, setting_name, max_bytes):
             reservations.enter_context(quota.reserve(len(chunk)))
             chunks.append(chunk)
         table = await asyncio.to_thread(b"".join, chunks)

@@ -1,6 +1,6 @@
 """The latest result, result files, and views of a whole result."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 from typing import Annotated
@@ -60,24 +60,9 @@ async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wai
     result and with its staleness. With `wait`, the request is held until there is a result whose tag is not in
     `If-None-Match`.
     """
-    known_etags = {etag.value for etag in request.if_none_match or ()}
-
-    async def read_latest() -> Latest | NotFoundError:
-        try:
-            return await gateway.catalog.get_latest(grid)
-        except NotFoundError as error:
-            if wait:
-                await gateway.catalog.get_grid(grid)  # An unknown grid is refused at once.
-            return error
-
-    def is_new(latest: Latest | NotFoundError) -> bool:
-        return isinstance(latest, Latest) and known_etags.isdisjoint((_format_etag(latest), "*"))
-
-    latest = await gateway.long_polls.poll_until(request, grid, read_latest, is_new, wait)
-    if isinstance(latest, NotFoundError):
-        raise latest
+    latest, is_new = await poll_latest(gateway, request, grid, _format_etag, wait)
     state = msgspec.to_builtins(record_freshness(request, latest))
-    response = create_json_response(latest.manifest.summary | state) if is_new(latest) else web.Response(status=304)
+    response = create_json_response(latest.manifest.summary | state) if is_new else web.Response(status=304)
     response.headers["ETag"] = f'"{_format_etag(latest)}"'
     return response
 
@@ -201,6 +186,36 @@ async def get_result_file(
         if is_csv:
             return await _send_csv(gateway, request, data)
         return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
+
+
+async def poll_latest(
+    gateway: Gateway,
+    request: web.Request,
+    grid: str,
+    format_etag: Callable[[Latest], str],
+    wait: float,
+    min_model_number: int = 0,
+) -> tuple[Latest, bool]:
+    """Wait up to ``wait`` seconds for a ``latest`` whose tag is not in ``If-None-Match``; return whether it is one."""
+    known_etags = {etag.value for etag in request.if_none_match or ()}
+
+    async def read_latest() -> Latest | NotFoundError:
+        try:
+            return await gateway.catalog.get_latest(grid)
+        except NotFoundError as error:
+            if wait:
+                await gateway.catalog.get_grid(grid)  # An unknown grid is refused at once.
+            return error
+
+    def is_new(latest: Latest | NotFoundError) -> bool:
+        if not isinstance(latest, Latest) or latest.case.model.number < min_model_number:
+            return False
+        return known_etags.isdisjoint((format_etag(latest), "*"))
+
+    latest = await gateway.long_polls.poll_until(request, grid, read_latest, is_new, wait, shared_path="latest")
+    if isinstance(latest, NotFoundError):
+        raise latest
+    return latest, is_new(latest)
 
 
 @asynccontextmanager

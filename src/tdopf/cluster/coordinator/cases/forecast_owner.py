@@ -9,10 +9,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import transitions
+from tdopf.cluster.catalog.contributions import MergedTable
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_progress
 from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress, Publication
+from tdopf.cluster.coordinator.cases.exclusion import exclude_contributions
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
@@ -70,15 +72,20 @@ class ForecastOwner:
     async def end_case(
         self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
     ) -> None:
+        """A case that fails with contributions stays pending instead, with fewer of them."""
         if self._start:
             await asyncio.wait([self._start[1]])
+        if self.case.contribution_count and (ended := end_case(self.case)).status is CaseStatus.FAILED:
+            await exclude_contributions(self.services, self.leadership, self.inputs, self.grid.id, ended)
+            return
 
         def apply_ending(grid: GridRecord) -> transitions.Change:
             case = transitions.get_pending_case(grid, self.case.case_id)
             if self._start:  # Its commit may have failed.
                 ref, is_queued = self._start[0], case.status is CaseStatus.QUEUED
                 case = transitions.mark_solving(case, ref) if is_queued else replace(case, initial_state=ref)
-            case = end_case(case)
+            # The commit of an exclusion may have arrived after its timeout, and so after this attempt read the table.
+            case = end_case(MergedTable.from_case(self.case).apply_to_case(case))
             if warm_state:
                 return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state))
             return transitions.write_cases(grid, [case])

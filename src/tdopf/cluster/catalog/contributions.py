@@ -1,0 +1,173 @@
+"""The rows that operators have contributed for coming forecasts, and the record of those that a case has merged.
+
+One etcd key holds a feeder's contributions for a few times, so that no operator can make etcd grow.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
+from datetime import datetime
+
+from msgspec import DecodeError, Struct, json
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
+from tdopf.cluster.catalog.errors import ConflictError, GridDeletedError
+from tdopf.cluster.catalog.grid_store import decode_grid
+from tdopf.cluster.catalog.priority import WorkClass, get_work_class
+from tdopf.cluster.catalog.records import CaseRecord, Contribution, FeederContributions, GridId, GridRecord
+from tdopf.cluster.etcd.admission import TrafficClass
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, get_prefix_end
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.forecast_time import format_time
+
+MAX_TIMES_PER_FEEDER = 12
+_FEEDERS_PER_TRANSACTION = 1000
+
+Contributions = tuple[Contribution, ...]
+
+
+class Exclusion(Struct, frozen=True, array_like=True):
+    contribution: Contribution
+    reason: str  # Its operator reads this, so it names nothing outside the feeder.
+
+
+class MergeRecord(Struct, frozen=True):
+    """The blob ``CaseRecord.contributions``. The rows that it refers to are kept only in the case's table."""
+
+    merged: Contributions = ()
+    excluded: tuple[Exclusion, ...] = ()
+    failures: tuple[str, ...] = ()  # Why each attempt with more contributions ended.
+
+    def exclude_feeders(self, reasons: Mapping[str, str]) -> "MergeRecord":
+        exclusions = [Exclusion(each, reasons[each.feeder]) for each in self.merged if each.feeder in reasons]
+        merged = tuple(each for each in self.merged if each.feeder not in reasons)
+        return replace(self, merged=merged, excluded=(*self.excluded, *exclusions))
+
+    def exclude_all(self, reason: str) -> "MergeRecord":
+        return self.exclude_feeders(dict.fromkeys((each.feeder for each in self.merged), reason))
+
+
+class MergedTable(Struct, frozen=True):
+    """The fields of a ``CaseRecord`` that describe its table."""
+
+    forecast: BlobRef
+    submitted_forecast: BlobRef | None = None
+    contributions: BlobRef | None = None
+    contribution_count: int = 0
+    excluded_contribution_count: int = 0
+
+    @classmethod
+    def from_case(cls, case: CaseRecord) -> "MergedTable":
+        return cls(*(getattr(case, name) for name in cls.__struct_fields__))
+
+    def apply_to_case(self, case: CaseRecord) -> CaseRecord:
+        return replace(case, **{name: getattr(self, name) for name in self.__struct_fields__})
+
+
+async def store_merge_record(blobs: BlobClient, record: MergeRecord) -> BlobRef:
+    return await blobs.put(json.encode(record))
+
+
+async def read_merge_record(blobs: BlobClient, ref: BlobRef) -> MergeRecord:
+    return json.decode(await blobs.get(ref), type=MergeRecord)
+
+
+def describe_merged_table(forecast: BlobRef, submitted: BlobRef, record: MergeRecord, ref: BlobRef) -> MergedTable:
+    return MergedTable(forecast, submitted if record.merged else None, ref, len(record.merged), len(record.excluded))
+
+
+def get_earliest_time(grid: GridRecord) -> datetime | None:
+    """Return the earliest time for which the grid can still accept a forecast or a correction."""
+    return grid.newest_accepted_time.replace(microsecond=0) if grid.newest_accepted_time else None
+
+
+def add_contribution(stored: Contributions, contribution: Contribution, grid: GridRecord) -> Contributions:
+    """Replace the contribution of the same time. Those before ``latest`` can never be merged, and are dropped."""
+    time = contribution.forecast_time
+    if (earliest := get_earliest_time(grid)) and time.replace(microsecond=0) < earliest:
+        raise ConflictError(
+            f"these rows are too late: forecast time {format_time(time)} is before the newest accepted forecast of "
+            f"grid {grid.name!r}, {format_time(earliest)}"
+        )
+    kept = [
+        each
+        for each in stored
+        if each.forecast_time != time and not (grid.latest and each.forecast_time < grid.latest.case.forecast_time)
+    ]
+    # While the region sends no forecasts, the oldest are the least likely to be needed.
+    kept = sorted(kept, key=lambda each: each.received_at)[1 - MAX_TIMES_PER_FEEDER :]
+    return (*kept, contribution)
+
+
+def decode_contributions(item: KeyValue | None) -> Contributions:
+    """A damaged record counts as empty, so that it costs no forecast. The feeder's next contribution replaces it."""
+    if item and not is_damaged(item):
+        with suppress(DecodeError, UnicodeDecodeError):
+            return json.decode(item.value, type=FeederContributions).contributions
+    return ()
+
+
+async def store_contributions(
+    etcd: EtcdClient, grid: GridId, contributions: Sequence[Contribution]
+) -> list[Contribution]:
+    """Store one contribution for each of some feeders, and return those that they replace."""
+    by_feeder, time = {each.feeder: each for each in contributions}, contributions[0].forecast_time
+    previous = await _update_feeders(
+        etcd, grid, list(by_feeder), lambda feeder, stored, record: add_contribution(stored, by_feeder[feeder], record)
+    )
+    return [each for each in previous if each.forecast_time == time]
+
+
+async def remove_contribution(etcd: EtcdClient, grid: GridId, feeder: str, time: datetime) -> None:
+    await _update_feeders(
+        etcd, grid, [feeder], lambda _, stored, __: tuple(each for each in stored if each.forecast_time != time)
+    )
+
+
+async def read_contributions(
+    etcd: EtcdClient, grid: str, time: datetime, feeders: Collection[str] = ()
+) -> list[Contribution]:
+    """Return the contributions for ``time`` of ``feeders``, by default of all, in the order of their names."""
+    prefix = keys.format_contribution_prefix(grid)
+    items: Sequence[KeyValue | None]
+    if len(feeders) == 1:
+        items = await etcd.get_keys(*(prefix + feeder for feeder in feeders))
+    else:
+        traffic_class = TrafficClass.PRIORITY if get_work_class() is WorkClass.PRIORITY else TrafficClass.RANGE_READ
+        (items,) = (await etcd.transact([], [Get(prefix, get_prefix_end(prefix))], traffic_class=traffic_class)).reads
+    stored = (each for item in items for each in decode_contributions(item))
+    return [each for each in stored if each.forecast_time == time and (not feeders or each.feeder in feeders)]
+
+
+async def _update_feeders(
+    etcd: EtcdClient,
+    grid: GridId,
+    feeders: Sequence[str],
+    transition: Callable[[str, Contributions, GridRecord], Contributions],
+) -> list[Contribution]:
+    """Apply ``transition`` to each feeder's contributions, and return all that they had before."""
+    prefix, grid_key, previous = keys.format_contribution_prefix(grid.name), keys.GRIDS + grid.name, []
+    for start in range(0, len(feeders), _FEEDERS_PER_TRANSACTION):
+        batch = feeders[start : start + _FEEDERS_PER_TRANSACTION]
+        batch_keys = [prefix + feeder for feeder in batch]
+        while True:
+            if len(batch) == 1:  # Concurrent requests share this read.
+                grid_item, *items = await etcd.get_keys(grid_key, *batch_keys)
+            else:
+                reads = (await etcd.transact([], list(map(Get, (grid_key, *batch_keys))))).reads
+                grid_item, *items = (next(iter(read), None) for read in reads)
+            if grid_item is None or (record := decode_grid(grid_item)).id != grid:
+                raise GridDeletedError(f"grid {grid.name!r} was deleted during this operation")
+            conditions, writes = [Compare.create_revision(grid_key, grid_item.create_revision)], []
+            stored = list(map(decode_contributions, items))
+            for feeder, key, item, current in zip(batch, batch_keys, items, stored, strict=True):
+                if (updated := transition(feeder, current, record)) != current:
+                    conditions.append(Compare.mod_revision(key, item.mod_revision if item else 0))
+                    writes.append(create_record_put(key, FeederContributions(updated)))
+            if not writes or (await etcd.transact(conditions, writes)).succeeded:
+                previous += [each for current in stored for each in current]
+                break
+    return previous

@@ -1,0 +1,97 @@
+"""Validates the rows that operators contribute, and merges them into a forecast. See journal/contributions.md."""
+
+import asyncio
+import re
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+
+from async_lru import alru_cache
+
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.contributions import MergeRecord
+from tdopf.cluster.catalog.records import Contribution, ModelVersion
+from tdopf.cluster.inputs.loader import InputLoader
+from tdopf.cluster.inputs.parser_pool import ParseJob, ParserPool
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import StorageError
+from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS
+from tdopf.cluster.transport.tasks import map_concurrently
+from tdopf.formats.codec import decode_value
+from tdopf.formats.forecast.contributions import FeederRows, build_contributor_index
+from tdopf.model.element_index import FeederIndex, GridIndex
+
+# As in "feeder north: ..." and "(feeder 'north', element ...)". A name that this misses is only excluded later.
+_FEEDER_MENTION = re.compile(r"""\bfeeder (?:'([^']+)'|"([^"]+)"|([^\s:,;)]+))""")
+_READ_TIMEOUT_SECONDS = 10.0
+_UNREADABLE_REASON = "the storage nodes did not return these rows in time"
+
+
+def find_named_feeders(texts: Iterable[str]) -> set[str]:
+    """Return the feeders that the problems of a table, or the reason for a failure, mention."""
+    return {"".join(groups).lower() for text in texts for groups in _FEEDER_MENTION.findall(text)}
+
+
+class ContributionTables:
+    """The contributions to one grid."""
+
+    def __init__(self, loader: InputLoader, catalog: Catalog, blobs: BlobClient, parsers: ParserPool) -> None:
+        self._loader = loader
+        self._catalog = catalog
+        self._blobs = blobs
+        self._parsers = parsers
+        self._load_feeder_indexes = alru_cache(maxsize=1)(self._read_feeder_indexes)
+        self._load_index = alru_cache(maxsize=8)(self._build_index)
+
+    async def validate_table(
+        self, version: ModelVersion, feeders: frozenset[str], table: bytes, source: str
+    ) -> tuple[list[FeederRows], tuple[str, ...]]:
+        """Return each feeder's rows and the warnings. ``table`` may name ``feeders``; if that is empty, any feeder."""
+        model, (index, positions) = await self._loader.load_model(version), await self._load_index(version, feeders)
+        key = "\n".join([version.manifest.digest, *sorted(feeders)])
+        reply = await self._parsers.parse_table(
+            ParseJob(table, source, index, key, returns_forecast=False, is_contribution=True)
+        )
+        unchecked = {positions[own_index]: each for own_index, each in reply.unchecked_overrides.items()}
+        await self._loader.check_limit_rows(model, unchecked, source, is_whole_table=False)
+        return reply.feeder_rows, reply.warnings
+
+    async def merge_table(
+        self, version: ModelVersion, table: bytes, source: str, record: MergeRecord
+    ) -> tuple[bytes, tuple[str, ...], MergeRecord]:
+        """Return ``table`` with the rows of ``record.merged``, its own warnings, and the record of what it has."""
+        model, rows = await asyncio.gather(self._loader.load_model(version), self._read_rows(record.merged))
+        record = record.exclude_feeders(
+            {each.feeder: _UNREADABLE_REASON for each in record.merged if each.feeder not in rows}
+        )
+        if not record.merged:
+            return table, (), record
+        contributions = [rows[each.feeder] for each in record.merged]
+        job = ParseJob(table, source, model.index, version.manifest.digest, False, contributions=contributions)
+        reply = await self._parsers.parse_table(job)
+        return reply.merged_table, reply.warnings, record
+
+    async def _read_rows(self, contributions: Collection[Contribution]) -> dict[str, FeederRows]:
+        """Return those that can be read, by feeder."""
+        rows: dict[str, FeederRows] = {}
+
+        async def read_feeder(contribution: Contribution) -> None:
+            with suppress(StorageError):
+                data = await self._blobs.get(contribution.rows)
+                rows[contribution.feeder] = FeederRows(contribution.feeder, contribution.row_count, data)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+                await map_concurrently(read_feeder, contributions, CONCURRENT_TRANSFERS)
+        return rows
+
+    async def _read_feeder_indexes(self, version: ModelVersion) -> dict[str, tuple[int, FeederIndex]]:
+        manifest = await self._catalog.read_model_manifest(version)
+        indexes = await asyncio.to_thread(decode_value, await self._blobs.get(manifest.index), tuple[FeederIndex, ...])
+        return {entry.name: pair for entry, pair in zip(manifest.feeders, enumerate(indexes), strict=True)}
+
+    async def _build_index(self, version: ModelVersion, feeders: frozenset[str]) -> tuple[GridIndex, list[int]]:
+        """Return the index of ``feeders``, and the position of each of its feeders in the grid."""
+        header, indexes = (await self._loader.load_model(version)).header, await self._load_feeder_indexes(version)
+        names = sorted(feeders & indexes.keys() if feeders else indexes)
+        index = await asyncio.to_thread(build_contributor_index, header, {name: indexes[name][1] for name in names})
+        return index, [indexes[name][0] for name in names]
