@@ -12,6 +12,7 @@ from tdopf.service import application
 from tdopf.service.access import REAUTHORIZE
 from tdopf.service.handlers.results import get_latest
 from tdopf.service.latest import record_freshness
+from tdopf.service.permissions import PRINCIPAL, SCOPE_PRINCIPALS
 
 RECORD_REVISION = 10
 
@@ -38,6 +39,7 @@ async def test_tokens_are_read_again_unless_the_evidence_covers_the_record(query
     dispatcher._call_handler = call_handler
     token = REAUTHORIZE.set(reauthorize)
     try:
+        PRINCIPAL.set(SCOPE_PRINCIPALS["read"])
         await dispatcher._serve_read(route, make_mocked_request("GET", f"/{query}", match_info={"grid": "main"}))
     finally:
         REAUTHORIZE.reset(token)
