@@ -40,7 +40,8 @@ def format_result_columns():
     for table in RESULT_TABLES:
         condition = f" Present if {table.condition[0].lower()}{table.condition[1:]}" if table.condition else ""
         rows = [(f"`{column.name}`", column.unit, column.description) for column in table.columns]
-        yield f"## {table.name}\n\n{table.description}{condition}\n\n{format_table(('Column', 'Unit', 'Meaning'), rows)}"
+        yield f"## {table.name}\n\n{table.description}{condition}\n"
+        yield format_table(("Column", "Unit", "Meaning"), rows)
 
 
 def format_default(name, value):
@@ -53,7 +54,9 @@ def format_default(name, value):
 
 def read_field_comment(settings_type, name):
     """Return the comment above the field ``name``, or at the end of its line."""
-    match = re.search(rf"((?:^    # .*\n)*)^    {name}:.*?(?:  # (.*))?$", inspect.getsource(settings_type), re.MULTILINE)
+    match = re.search(
+        rf"((?:^    # .*\n)*)^    {name}:.*?(?:  # (.*))?$", inspect.getsource(settings_type), re.MULTILINE
+    )
     comment = match[1].replace("    # ", "") + (match[2] or "")
     assert comment, f"{settings_type.__name__}.{name} needs a comment"
     return re.sub(r"journal/[\w/-]+\.md", r"[the journal](../../\g<0>)", comment)
@@ -70,7 +73,11 @@ def format_settings():
         yield format_table(("Setting", "Default", "Meaning"), rows)
 
 
-GENERATORS = {"endpoints.md": format_endpoints, "result-columns.md": format_result_columns, "settings.md": format_settings}
+GENERATORS = {
+    "endpoints.md": format_endpoints,
+    "result-columns.md": format_result_columns,
+    "settings.md": format_settings,
+}
 
 
 def generate_page(name):

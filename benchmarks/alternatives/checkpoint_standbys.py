@@ -1,7 +1,7 @@
 """Standbys that replay from a recent checkpoint: the primary copies its iterates to them every few steps.
 
 This bounds the replay after a loss, but the copies cost more than the replays that they save. It may pay for solves of
-hundreds of iterations on a fast network. See journal/standbys.md, and run it with
+hundreds of iterations on a fast network. See journal/decisions/standbys.md, and run it with
 
     python -m benchmarks.faults --compare standbys=replay,checkpoint --faults straggler machine-lost
 """

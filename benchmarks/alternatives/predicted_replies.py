@@ -1,9 +1,10 @@
-"""Feeders that answer a master's step with the linear prediction of their present factors; see journal/deferral.md.
+"""Feeders that answer a master's step with the linear prediction of their present factors.
 
 This saves factorizations, but a predicted reply holds the curvature of an older barrier, which the guarantees forbid.
 The skipped steps add up to one, which the feeder takes once the prediction would be too inaccurate.
 
 python -m benchmarks.alternatives.predicted_replies [--grid DIRECTORY] [--repeats 3]
+See journal/decisions/deferral.md.
 """
 
 from collections import defaultdict

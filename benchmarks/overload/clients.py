@@ -87,7 +87,7 @@ class RepeatingReader:
 
 @dataclass(frozen=True)
 class FeederController:
-    """Waits for each new result and reads its feeder by forecast time, as docs/api.md advises. Never retries."""
+    """Waits for each new result and reads its feeder by forecast time, as the manual advises. Never retries."""
 
     grid_url: str
     feeder: str

@@ -1,4 +1,4 @@
-"""The cost of a feeder's excesses, as docs/degraded-results.md defines it."""
+"""The cost of a feeder's excesses, as docs/reference/degraded-results.md defines it."""
 
 from dataclasses import dataclass
 

@@ -1,4 +1,4 @@
-"""Post-outage power flows by lightsim2grid, with the rules of docs/security.md and none of the solver's code.
+"""Post-outage power flows by lightsim2grid, with the rules of docs/reference/security.md and none of the solver's code.
 
 It handles one island, with no DC lines, capability curves or fixed power factors.
 """

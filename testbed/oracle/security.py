@@ -1,4 +1,4 @@
-"""A monolithic preventive AC SCOPF: one copy of the network per outage, with the power flow of docs/security.md.
+"""A monolithic preventive AC SCOPF: one copy of the network per outage, as in docs/reference/security.md.
 
 After an outage, a bus with a reactive range holds its voltage, or is at a limit with its voltage on the consistent
 side. Each solve fixes those modes. A bus whose mode restricts the optimum then takes the adjacent one, until none does.

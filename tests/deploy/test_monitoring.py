@@ -73,7 +73,10 @@ def test_alert_rules_pass_their_unit_tests():
 def test_every_alert_has_a_unit_test_and_is_in_the_manual():
     names = set(re.findall(r"- alert: (\w+)", ALERTS))
     assert set(re.findall(r"alertname: (\w+)\n +exp_alerts", ALERT_TESTS_PATH.read_text())) == names
-    assert set(re.findall(r"`(Tdopf\w+)`", (DEPLOY_DIRECTORY.parent / "docs" / "monitoring.md").read_text())) == names
+    assert (
+        set(re.findall(r"`(Tdopf\w+)`", (DEPLOY_DIRECTORY.parent / "docs/reference/monitoring.md").read_text()))
+        == names
+    )
 
 
 def test_cluster_exports_every_queried_metric(cluster):

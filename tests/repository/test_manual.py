@@ -36,7 +36,11 @@ def test_every_link_has_its_target():
 
 
 def test_source_names_only_existing_pages():
-    names = {name for path in ROOT.glob("src/**/*.py") for name in re.findall(r"(?:docs|journal)/[\w/-]+\.md", path.read_text())}
+    names = {
+        name
+        for path in ROOT.glob("src/**/*.py")
+        for name in re.findall(r"(?:docs|journal)/[\w/-]+\.md", path.read_text())
+    }
     assert [name for name in names if not (ROOT / name).exists()] == []
 
 
@@ -44,7 +48,7 @@ def test_source_names_only_existing_pages():
 def test_index_lists_every_page(directory):
     index = ROOT / directory / "README.md"
     listed = {index, *(target for target, _ in list_links(index))}
-    assert {path for path in (ROOT / directory).rglob("*.md")} - listed == set()
+    assert set((ROOT / directory).rglob("*.md")) - listed == set()
 
 
 @pytest.mark.parametrize("name", GENERATORS)

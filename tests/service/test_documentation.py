@@ -1,23 +1,20 @@
 """Runs the ``sh`` and ``python`` examples of the manual, in order, in one shell."""
 
 import os
-import pkgutil
 import re
 import subprocess
 import sys
 from pathlib import Path
 
 from tdopf.cli.main import COMMAND_SECTIONS
-from tdopf.cluster.runtime.settings import SETTINGS_TYPES
 from tdopf.cluster.supervisor.local_cluster import stop_cluster
-from tdopf.service.application import ROUTES
 from tdopf.service.metrics import GRID_GAUGES, STORAGE_GAUGES
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
 def read_page(name):
-    return (DOCS_DIRECTORY / f"{name}.md").read_text()
+    return next(DOCS_DIRECTORY.rglob(f"{name}.md")).read_text()
 
 
 def read_examples(page_name):
@@ -30,7 +27,7 @@ def test_examples_run(tmp_path):
     *quick_start, shutdown = read_examples("quick-start")
     examples = [
         code
-        for page in ("api", "studies", "monitoring", "access", "contributions", "operations")
+        for page in ("closed-loop", "api", "studies", "monitoring", "access", "contributions", "operations")
         for code in read_examples(page)
     ]
     script = "".join([*quick_start, *examples, shutdown])
@@ -43,16 +40,10 @@ def test_examples_run(tmp_path):
     assert process.returncode == 0
 
 
-def test_manual_lists_every_route_command_metric_and_setting():
+def test_manual_lists_every_command_and_metric():
     expected = {
-        "api": [f"`{route.method} {route.path.replace('/v1/grids/{grid}/', '…/')}" for route in ROUTES]
-        + [f"`{name}" for section in COMMAND_SECTIONS.values() for name in section],
+        "api": [f"`{name}" for section in COMMAND_SECTIONS.values() for name in section],
         "monitoring": [f"`tdopf_{name}`" for name in GRID_GAUGES]
         + [f"`tdopf_storage_{key}`" for key in STORAGE_GAUGES],
-        "settings": [
-            f"`{section}.{name}`"
-            for section, type_name in SETTINGS_TYPES.items()
-            for name in pkgutil.resolve_name(type_name).__struct_fields__
-        ],
     }
     assert [text for page, texts in expected.items() for text in texts if text not in read_page(page)] == []

@@ -37,7 +37,7 @@ def solve_marginal_interval(tmp_path_factory):
 
 
 def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasible(solve_marginal_interval, monkeypatch):
-    """See journal/marginal-verdict-of-seed-9504.md. The failing runs between the diagnoses are omitted."""
+    """See journal/bugs/marginal-verdict-of-seed-9504.md. The failing runs between the diagnoses are omitted."""
     monkeypatch.setattr(starts.Starts, "__iter__", lambda _: iter([starts.Start.WARM]))
     with pytest.raises(ConvergenceError):
         solve_marginal_interval()

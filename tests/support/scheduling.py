@@ -1,4 +1,4 @@
-"""A pytest plugin that schedules tests by their recorded durations. See journal/test-scheduling.md.
+"""A pytest plugin that schedules tests by their recorded durations. See journal/measurements/test-scheduling.md.
 
 A work unit is one test, or those of a file that use fixtures of module scope. Cluster tests have real timeouts, so they
 start first, and only on workers of normal CPU priority. The other workers run the CPU-bound tests meanwhile.

@@ -1,4 +1,4 @@
-"""Decides whether a pending request is repeated on another gateway. See journal/client-failover.md."""
+"""Decides whether a pending request is repeated on another gateway. See journal/decisions/client-failover.md."""
 
 import threading
 from collections.abc import Callable, Sequence

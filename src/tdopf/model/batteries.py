@@ -1,4 +1,7 @@
-"""Batteries' offers, and the limits that stored energy sets for a transmission generator; see docs/batteries.md."""
+"""Batteries' offers, and the limits that stored energy sets for a transmission generator.
+
+See docs/reference/batteries.md.
+"""
 
 from dataclasses import replace
 

@@ -1,4 +1,4 @@
-"""The input and the findings of N-1 screening. docs/security.md defines them."""
+"""The input and the findings of N-1 screening. docs/reference/security.md defines them."""
 
 from dataclasses import dataclass, replace
 from enum import StrEnum

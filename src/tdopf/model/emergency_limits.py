@@ -1,4 +1,4 @@
-"""The opt-in policy under which feeders may exceed their normal limits; see docs/degraded-results.md."""
+"""The opt-in policy under which feeders may exceed their normal limits; see docs/reference/degraded-results.md."""
 
 import math
 from dataclasses import dataclass

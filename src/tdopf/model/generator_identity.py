@@ -92,9 +92,10 @@ def list_possible_origins(
 def match_generators(
     present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity], assumes_reordering: bool = True
 ) -> IntegerArray:
-    """Return the index in ``previous`` of each of ``present``, or ``NO_MATCH``. docs/forecasts.md has the rules.
+    """Return the index in ``previous`` of each of ``present``, or ``NO_MATCH``.
 
     Rows that exchange only their costs, or only their limits, match as reordered if ``assumes_reordering``.
+    docs/reference/forecasts.md has the rules.
     """
     if present == previous:
         return np.arange(len(present))

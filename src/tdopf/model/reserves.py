@@ -1,4 +1,4 @@
-"""Spinning reserve: the zones' requirements, and the generators' offers; see docs/reserves.md."""
+"""Spinning reserve: the zones' requirements, and the generators' offers; see docs/reference/reserves.md."""
 
 from dataclasses import replace
 

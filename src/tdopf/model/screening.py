@@ -1,4 +1,4 @@
-"""A request for N-1 screening and its findings, as arrays. docs/security.md defines the power flows.
+"""A request for N-1 screening and its findings, as arrays. docs/reference/security.md defines the power flows.
 
 An *outage index* is a branch's row, or the count of branches plus a generator's row. A *terminal* is ``2 * branch`` at
 the from bus, and ``2 * branch + 1`` at the to bus. The limits are those of the operating point's network; see

@@ -1,4 +1,7 @@
-"""The weights of the secondary costs. docs/secondary-costs.md defines them, and the journal has the measurements."""
+"""The weights of the secondary costs.
+
+docs/reference/secondary-costs.md defines them, and the journal has the measurements.
+"""
 
 from dataclasses import replace
 

@@ -22,7 +22,7 @@ SHORTAGE_THRESHOLD_MW = 1.0  # Of the generation that must balance an outage.
 
 @dataclass(frozen=True, slots=True)
 class SecurityPolicy:
-    """``[security]`` of grid.toml; see docs/security.md."""
+    """``[security]`` of grid.toml; see docs/reference/security.md."""
 
     # Per row of the network: whether its outage is selected, while it is in service. None selects every row.
     is_branch_selected: BoolArray | None = None

@@ -1,4 +1,4 @@
-"""The opt-in policy under which load is shed and branches are overloaded; see docs/shortages.md."""
+"""The opt-in policy under which load is shed and branches are overloaded; see docs/reference/shortages.md."""
 
 from dataclasses import dataclass, replace
 from enum import StrEnum

@@ -1,4 +1,4 @@
-"""The split of bus prices into energy, loss and congestion components. See docs/prices.md."""
+"""The split of bus prices into energy, loss and congestion components. See docs/reference/prices.md."""
 
 from dataclasses import replace
 

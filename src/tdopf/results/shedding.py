@@ -1,4 +1,7 @@
-"""The rows of shedding.parquet, and the cause of each as the result's prices show it; see docs/shortages.md."""
+"""The rows of shedding.parquet, and the cause of each as the result's prices show it.
+
+See docs/reference/shortages.md.
+"""
 
 from collections.abc import Mapping
 

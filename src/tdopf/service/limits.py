@@ -25,18 +25,20 @@ _Rate = Annotated[float, msgspec.Meta(gt=0)]
 class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """``[settings.gateway]`` in ``cluster.toml``. Every limit applies to each gateway separately."""
 
-    # By default, two intervals of the grid and at least ten minutes.
+    # How far a forecast time may be ahead. By default, two intervals of the grid and at least ten minutes.
     max_future_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    # Of one table. One that names every load of 2,400 feeders is about 40 MB as CSV.
     max_forecast_bytes: _PositiveInt = 512 << 20
     max_contribution_bytes: _PositiveInt = 64 << 20
     # Of the tables being received or validated; as much again for priority forecasts.
     max_buffered_bytes: _PositiveInt = 1 << 30
     max_download_bytes: _PositiveInt = 2 << 30  # Of all the distinct result files being sent.
+    # Of one compressed grid. The default is also the maximum.
     max_bundle_bytes: Annotated[int, msgspec.Meta(gt=0, le=MAX_BUNDLE_BYTES)] = MAX_BUNDLE_BYTES
-    max_concurrent_imports: _PositiveInt = 4
-    max_long_polls: _PositiveInt = 2000  # Per token.
-    reads_per_second: _Rate = 5000.0  # Per token, so that readers cannot exhaust the submitter's rate.
-    writes_per_second: _Rate = 50.0
+    max_concurrent_imports: _PositiveInt = 4  # Bundles on disk are limited to this many of the largest size.
+    max_long_polls: _PositiveInt = 2000  # Requests of each token with `wait`.
+    reads_per_second: _Rate = 5000.0  # `GET` requests of each token, with bursts of ten seconds' worth.
+    writes_per_second: _Rate = 50.0  # Other requests, likewise. A priority grid has one more forecast a second.
 
 
 class RateLimiter:

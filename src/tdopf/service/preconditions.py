@@ -1,7 +1,7 @@
 """The entity tags of grids and tokens, and the writes that make one outdated for a given request.
 
 Each write records itself under etcd keys of its grid or token. A tag holds the newest revision of those keys, and
-matches a request unless a key of a conflicting write is newer. See journal/late-writes.md.
+matches a request unless a key of a conflicting write is newer. See journal/bugs/late-writes.md.
 """
 
 import re
@@ -92,7 +92,7 @@ NAMED_TOKEN_KEYS = ConflictKeys("named-tokens", (f"{keys.WRITES}named-tokens",),
 
 
 def list_conflict_keys(request: web.Request, arguments: Mapping[str, Any], *, is_admin: bool) -> ConflictKeys:
-    """Return the keys of a write, which give the table of conflicts in docs/api.md."""
+    """Return the keys of a write, which give the table of conflicts in docs/reference/api.md."""
     if "scope" in arguments:
         return create_token_keys(arguments["scope"])
     if "grid" not in arguments:

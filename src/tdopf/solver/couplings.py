@@ -5,7 +5,7 @@ from dataclasses import replace
 from tdopf.solver.interface import Coupling
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
-# Both alternatives to the default are slower, and serve comparisons; see journal/coupling.md.
+# Both alternatives to the default are slower, and serve comparisons; see journal/decisions/coupling.md.
 _OPTIONS = {
     Coupling.DEFAULT: DEFAULT_OPTIONS,
     Coupling.EXACT: replace(

@@ -46,7 +46,7 @@ class FeederPool(Protocol):
 
 
 class Coupling(StrEnum):
-    """How much feeders solve between master steps; see journal/coupling.md."""
+    """How much feeders solve between master steps; see journal/decisions/coupling.md."""
 
     DEFAULT = "default"
     EXACT = "exact"

@@ -1,4 +1,4 @@
-"""Generate a grid directory and its forecasts. docs/generator.md states why every forecast is feasible."""
+"""Generate a grid directory and its forecasts. docs/reference/generator.md states why every forecast is feasible."""
 
 import multiprocessing
 import os

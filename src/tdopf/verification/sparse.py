@@ -3,7 +3,7 @@
 A coefficient is the pair ``(f(1), f(1j))`` of a real-linear map ``f``: the two columns of a 2x2 real matrix.
 Eliminating in reverse breadth-first order removes leaves first, which fills in only along loops; a mesh is
 eliminated by minimum degree. The analysis depends on the pattern alone, so a caller can reuse it. See
-journal/release-check.md.
+journal/decisions/release-check.md.
 """
 
 from typing import NamedTuple

@@ -99,7 +99,7 @@ def test_no_database_is_copied_while_nothing_shows_which_of_two_is_intact(tmp_pa
         cluster.start_node("etcd-0", wait=False)
         wait_until(lambda: "databases of etcd-1, etcd-2 differ" in cluster.get_process_state("etcd-0").problem)
 
-        # The procedure of docs/recovery.md.
+        # The procedure of docs/reference/recovery.md.
         for name in ("etcd-0", "etcd-1"):
             cluster.stop_node(name)
         cluster.erase_disk("etcd-1")

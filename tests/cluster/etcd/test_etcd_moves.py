@@ -68,7 +68,7 @@ def test_directory_from_before_a_move_is_resumed_at_any_addresses(tmp_path):
     with start_with_spare_hosts(tmp_path, "abcde") as cluster:
 
         def restore_directory():
-            """Follow docs/recovery.md, and return the arguments of the last step."""
+            """Follow docs/reference/recovery.md, and return the arguments of the last step."""
             for name in "abcde":
                 cluster.get_host(name).stop()
             for path in cluster.path.glob("hosts/*/nodes/etcd-*/data"):

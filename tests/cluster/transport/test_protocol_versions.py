@@ -20,7 +20,9 @@ def test_every_call_of_a_supported_protocol_version_is_still_served_compatibly(v
         assert recorded["supervisor.get_clock_state"][1]["fields"].pop("corrections")[1] is False
     changed = [name for name, types in recorded.items() if not is_compatible(types, current.get(name))]
     assert "storage.write_blob" in recorded
-    assert not changed, "see docs/stored-formats.md; record an unreleased version with tests.support.protocol_schema"
+    assert not changed, (
+        "see docs/reference/stored-formats.md; record an unreleased version with tests.support.protocol_schema"
+    )
 
 
 def test_every_release_of_an_earlier_directory_version_has_an_earlier_protocol():

@@ -1,7 +1,8 @@
-"""Old case records, which are kept in blobs so that etcd's size does not grow with them. See journal/case-archive.md.
+"""Old case records, which are kept in blobs so that etcd's size does not grow with them.
 
 A grid's archive continues its case keys: pages of records with disjoint key ranges, under one index. One transaction
 deletes records from etcd and names the index that has them, so a reader tries etcd first and then the archive.
+See journal/decisions/case-archive.md.
 """
 
 import asyncio

@@ -1,6 +1,7 @@
-"""Decides the class of all work, carries it, and pauses other work for priority forecasts. See journal/priority.md.
+"""Decides the class of all work, carries it, and pauses other work for priority forecasts.
 
 A request or a case enters its class once, and every task that it starts inherits it. Workers read it from ``CaseTag``.
+See journal/decisions/priority.md.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The studies and replays that are queued or solving. See journal/concurrent-studies.md.
+"""The studies and replays that are queued or solving. See journal/decisions/concurrent-studies.md.
 
 A study has a queue entry exactly while its status is not final. Each change is a compare-and-swap on the study's own
 record, so it reaches one final status, and never conflicts with a forecast's publication.

@@ -1,1 +1,4 @@
-"""Garbage collection: expiry, archiving, and the deletion of unreferenced blobs. See journal/garbage-collection.md."""
+"""Garbage collection: expiry, archiving, and the deletion of unreferenced blobs.
+
+See journal/decisions/garbage-collection.md.
+"""

@@ -1,4 +1,4 @@
-"""Keeps the blobs that only a lost manifest or archive blob may name. See journal/collection-enlarged-a-loss.md.
+"""Keeps the blobs that only a lost manifest or archive blob may name. See journal/bugs/collection-enlarged-a-loss.md.
 
 Nothing tells these from garbage. The first collection that finds a loss therefore lists every stored blob that no
 record names, expired or not, and each one that the lost blob may share with a record. That list is kept for as long as

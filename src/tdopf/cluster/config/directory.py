@@ -23,7 +23,7 @@ from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
 
-# Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
+# Covers every file of the directory, etcd's records included. See docs/reference/stored-formats.md.
 DIRECTORY_FORMAT_VERSION = 5
 _CONFIG_RESERVE_BYTES = 1 << 20
 

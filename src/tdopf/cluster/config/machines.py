@@ -1,4 +1,4 @@
-"""Which machine runs a host. docs/etcd-safety.md has the argument.
+"""Which machine runs a host. docs/design/etcd-safety.md has the argument.
 
 A machine's identity is its *generation*, a number above that of every earlier machine of the host. A machine is
 *retired* once a higher generation of its host is known.

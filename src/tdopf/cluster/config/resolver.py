@@ -3,7 +3,7 @@
 import os
 
 # With the default of 5 s, every lookup outlasts a connection's timeout while the first name server is down. A slow
-# server's reply to an earlier attempt still counts. See journal/slow-lookup-blocks-restart.md.
+# server's reply to an earlier attempt still counts. See journal/bugs/slow-lookup-blocks-restart.md.
 _DEFAULT_OPTIONS = "timeout:1 attempts:5"
 
 

@@ -1,4 +1,4 @@
-"""Sites: groups of hosts that can be lost together. journal/sites.md explains the witness."""
+"""Sites: groups of hosts that can be lost together. journal/decisions/sites.md explains the witness."""
 
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""Pauses re-replication and storage repair for priority forecasts. See journal/machine-loss.md."""
+"""Pauses re-replication and storage repair for priority forecasts. See journal/decisions/machine-loss.md."""
 
 import asyncio
 from collections.abc import Iterator

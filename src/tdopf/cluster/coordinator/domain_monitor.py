@@ -1,6 +1,7 @@
-"""Notices within a fraction of a second that a whole failure domain has stopped answering. See journal/machine-loss.md.
+"""Notices within a fraction of a second that a whole failure domain has stopped answering.
 
 Silence is only a suspicion. It starts hedged requests and a change of leader, which are safe if it is wrong.
+See journal/decisions/machine-loss.md.
 """
 
 import asyncio

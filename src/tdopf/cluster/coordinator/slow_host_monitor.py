@@ -1,4 +1,4 @@
-"""Keeps a coordinator's view of the slow hosts current. See journal/slow-hosts.md."""
+"""Keeps a coordinator's view of the slow hosts current. See journal/decisions/slow-hosts.md."""
 
 import asyncio
 import math

@@ -1,4 +1,4 @@
-"""Bounds on the requests that one process has outstanding at etcd. See journal/overload.md."""
+"""Bounds on the requests that one process has outstanding at etcd. See journal/decisions/overload.md."""
 
 import asyncio
 import time

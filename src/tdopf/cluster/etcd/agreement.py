@@ -1,4 +1,4 @@
-"""Compares the members' responses to one read, as pure functions. docs/etcd-safety.md has the argument.
+"""Compares the members' responses to one read, as pure functions. docs/design/etcd-safety.md has the argument.
 
 Raft orders the transactions, but each member evaluates them on its own database. One with a damaged revision can skip a
 transaction or apply it alone, and then serves records that have valid checksums and are wrong.

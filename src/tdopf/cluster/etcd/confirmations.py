@@ -1,4 +1,4 @@
-"""Decides how many members must confirm an answer. docs/etcd-safety.md has the argument."""
+"""Decides how many members must confirm an answer. docs/design/etcd-safety.md has the argument."""
 
 import asyncio
 import time

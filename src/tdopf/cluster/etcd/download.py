@@ -1,4 +1,4 @@
-"""The default etcd: Debian's build, pinned by its SHA-256. See journal/etcd-repair.md."""
+"""The default etcd: Debian's build, pinned by its SHA-256. See journal/decisions/etcd-repair.md."""
 
 import fcntl
 import hashlib

@@ -1,4 +1,4 @@
-"""The start-up gate: the only way in which an etcd member is started. docs/etcd-safety.md has the argument.
+"""The start-up gate: the only way in which an etcd member is started. docs/design/etcd-safety.md has the argument.
 
 An old copy of a data directory looks valid, and a member that votes from one can silently erase acknowledged writes.
 A stopped member therefore starts in one of three ways:

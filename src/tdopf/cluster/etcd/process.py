@@ -20,7 +20,8 @@ from tdopf.cluster.etcd.membership import get_peer_url
 from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.prctl import exit_with_parent, set_timer_slack
 
-# After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See journal/transport.md.
+# After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See
+# journal/decisions/transport.md.
 _TIMER_SLACK_SECONDS = 0.01
 
 QUOTA_BYTES = 8 << 30
@@ -29,10 +30,12 @@ Options = dict[str, object]
 
 
 class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    heartbeat_interval_ms: Annotated[int, msgspec.Meta(gt=0)] = 100
+    heartbeat_interval_ms: Annotated[int, msgspec.Meta(gt=0)] = 100  # Raft's heartbeat interval.
+    # From 5 heartbeat intervals to 50000. Raise both if round trips or fsyncs exceed 50 ms.
     election_timeout_ms: int = 500
-    history_retention: str = "10m"
-    snapshot_count: Annotated[int, msgspec.Meta(gt=0)] = 10_000
+    history_retention: str = "10m"  # A duration in `h`, `m`, `s` or `ms`. Older revisions are compacted.
+    snapshot_count: Annotated[int, msgspec.Meta(gt=0)] = 10_000  # The log entries between two snapshots.
+    # How long started members have to form a quorum before the recovery is repeated.
     recovery_timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 15.0
     # A recovery of all members tolerates more damaged disks, so one that could start without some waits this long.
     absent_member_timeout_seconds: Annotated[float, msgspec.Meta(ge=0)] = 30.0
@@ -40,8 +43,9 @@ class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     restart_token_lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 600.0
     # With this, any majority resumes by itself at once, even after a power loss. It is off because a restored disk
     # image, virtual machine or file system snapshot can then erase acknowledged writes. Turn it on only if no host is
-    # ever restored in such a way. See journal/reboot-beside-a-dead-host.md.
+    # ever restored in such a way. See journal/bugs/reboot-beside-a-dead-host.md.
     trust_disks: bool = False
+    # How often each member's database is compared with the others'.
     corruption_check_interval_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
 
     @property

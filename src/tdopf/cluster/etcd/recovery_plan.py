@@ -1,4 +1,7 @@
-"""Which etcd members start after the quorum was lost, as pure functions. docs/etcd-safety.md has the argument."""
+"""Which etcd members start after the quorum was lost, as pure functions.
+
+docs/design/etcd-safety.md has the argument.
+"""
 
 import random
 from collections.abc import Collection, Mapping

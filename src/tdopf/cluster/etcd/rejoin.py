@@ -1,4 +1,4 @@
-"""What precedes the start of a member whose peers have a quorum. docs/etcd-safety.md has the argument.
+"""What precedes the start of a member whose peers have a quorum. docs/design/etcd-safety.md has the argument.
 
 Once the peers have committed an entry without the member, nothing depends on what it has stored or voted. To Raft it
 is then a follower that lags, whatever its directory holds, so it keeps its identity and its vote.

@@ -1,4 +1,4 @@
-"""Whether a running etcd member needs a repair, as pure functions. See journal/etcd-repair.md."""
+"""Whether a running etcd member needs a repair, as pure functions. See journal/decisions/etcd-repair.md."""
 
 from collections import Counter
 from collections.abc import Iterable, Mapping

@@ -1,4 +1,4 @@
-"""Carries a member's evidence across an orderly stop of its supervisor. docs/etcd-safety.md has the argument.
+"""Carries a member's evidence across an orderly stop of its supervisor. docs/design/etcd-safety.md has the argument.
 
 The stopping member leaves tokens in its peers' memory. Any later start of that member voids one of them, so a disk that
 can redeem them all is the one that it stopped with, and no image from before such a start.

@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 READ_HEDGE_SECONDS = 0.1
 WRITE_HEDGE_SECONDS = 0.3
-# Within one site, a majority answers sooner. See journal/one-read-path.md.
+# Within one site, a majority answers sooner. See journal/decisions/one-read-path.md.
 _DISTANT_READ_SECONDS = 0.03
 _MAJORITY_RETRY_SECONDS = 1.0  # A majority goes first this often, since only one member may be distant or slow.
 NO_OP_WRITE = Delete("etcd/absent")

@@ -2,7 +2,7 @@
 
 Compression, run lengths and dictionaries let a few bytes of Parquet stand for gigabytes, and a corrupt file can crash
 its decoder. A node forks one *launcher* before it starts any thread, and the launcher forks a parser for each socket
-that it is sent, so that a parser starts in milliseconds with its kernels loaded. See journal/overload.md.
+that it is sent, so that a parser starts in milliseconds with its kernels loaded. See journal/decisions/overload.md.
 """
 
 import logging

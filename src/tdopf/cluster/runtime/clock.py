@@ -1,4 +1,4 @@
-"""Cluster time: Unix time as a majority of the hosts' wall clocks give it. See journal/cluster-time.md.
+"""Cluster time: Unix time as a majority of the hosts' wall clocks give it. See journal/decisions/cluster-time.md.
 
 Each supervisor compares the clocks of all hosts. Its gateways and coordinators fetch the result in the background and
 advance it with the host's monotonic clock, so reading the time never blocks.

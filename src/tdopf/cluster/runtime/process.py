@@ -15,7 +15,7 @@ import msgspec
 logger = logging.getLogger(__name__)
 
 # A node keeps the memory that it frees, in huge pages: every case needs the same amount again, and on a virtual machine
-# a page fault can cost more than the work on that page. See journal/interval-cost.md.
+# a page fault can cost more than the work on that page. See journal/measurements/interval-cost.md.
 _MALLOC_TUNABLES = {"trim_threshold": 512 << 20, "mmap_threshold": 64 << 20, "arena_max": 1, "hugetlb": 1}
 ALLOCATOR_ENVIRONMENT = {
     "GLIBC_TUNABLES": ":".join(f"glibc.malloc.{name}={value}" for name, value in _MALLOC_TUNABLES.items()),

@@ -1,7 +1,8 @@
-"""Which hosts are slow, as pure functions of measured durations. journal/slow-hosts.md explains the thresholds.
+"""Which hosts are slow, as pure functions of measured durations.
 
 Each etcd member's host is an *observer*, which samples every host and votes. A host is slow only beside hosts that are
 fast at the same time, and only by the votes of a majority of the observers.
+journal/decisions/slow-hosts.md explains the thresholds.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The cluster's storage, in which every group has the same role. See journal/symmetric-storage-groups.md."""
+"""The cluster's storage, in which every group has the same role. See journal/decisions/symmetric-storage-groups.md."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-"""A witness deletes each blob once every other node of its group holds it. See journal/sites.md."""
+"""A witness deletes each blob once every other node of its group holds it. See journal/decisions/sites.md."""
 
 import asyncio
 import logging

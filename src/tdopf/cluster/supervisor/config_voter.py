@@ -1,4 +1,4 @@
-"""A supervisor's vote on the successor of its configuration. docs/etcd-safety.md has the argument.
+"""A supervisor's vote on the successor of its configuration. docs/design/etcd-safety.md has the argument.
 
 A voter whose file may be lost or old has forgotten promises and proposals, so it abstains until it has caught up.
 """

@@ -1,4 +1,4 @@
-"""Samples the link and the disk of every host, and votes on which are slow. See journal/slow-hosts.md."""
+"""Samples the link and the disk of every host, and votes on which are slow. See journal/decisions/slow-hosts.md."""
 
 import asyncio
 import math

@@ -1,6 +1,7 @@
-"""Registers this machine with the other hosts, and retires it when they know a later one. See docs/etcd-safety.md.
+"""Registers this machine with the other hosts, and retires it when they know a later one.
 
 Only an answer retires a machine, and a registered machine needs no answer, so no timeout ever stops a node.
+See docs/design/etcd-safety.md.
 """
 
 import asyncio

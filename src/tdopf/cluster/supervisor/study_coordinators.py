@@ -1,4 +1,7 @@
-"""Runs this host's share of the study coordinators while studies are queued. See journal/concurrent-studies.md."""
+"""Runs this host's share of the study coordinators while studies are queued.
+
+See journal/decisions/concurrent-studies.md.
+"""
 
 import asyncio
 import math
@@ -26,7 +29,8 @@ _FULL_QUEUE_POLL_SECONDS = 5.0
 
 
 class StudySettings(Struct, frozen=True, forbid_unknown_fields=True):
-    coordinators_per_host: Annotated[int, Meta(ge=1)] | None = None  # By default, one for every three workers.
+    # How many studies one host coordinates at a time. By default, a third of its workers or cores, and at least 2.
+    coordinators_per_host: Annotated[int, Meta(ge=1)] | None = None
 
 
 def plan_coordinator_count(config: ClusterConfig, host_name: str, core_count: int, study_count: int) -> int:

@@ -1,4 +1,4 @@
-"""Making a one-machine cluster of the only host that is left. See journal/lone-host.md."""
+"""Making a one-machine cluster of the only host that is left. See journal/decisions/lone-host.md."""
 
 import asyncio
 import os

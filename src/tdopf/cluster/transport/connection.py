@@ -1,7 +1,7 @@
 """Length-prefixed frames on a non-blocking TLS socket.
 
 The event loop polls the socket and OpenSSL reads and writes it directly. asyncio's own TLS layer passes every byte
-through memory buffers in Python, which is several times slower (journal/transport.md).
+through memory buffers in Python, which is several times slower (journal/decisions/transport.md).
 """
 
 import asyncio

@@ -1,4 +1,7 @@
-"""The versions that decide which nodes may talk to each other. docs/stored-formats.md has the rules for changes."""
+"""The versions that decide which nodes may talk to each other.
+
+docs/reference/stored-formats.md has the rules for changes.
+"""
 
 import hashlib
 from pathlib import Path

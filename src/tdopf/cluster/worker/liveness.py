@@ -1,4 +1,4 @@
-"""Distinguishes a worker that computes from one that hangs. No clocks or I/O. See journal/liveness.md."""
+"""Distinguishes a worker that computes from one that hangs. No clocks or I/O. See journal/decisions/liveness.md."""
 
 from typing import NamedTuple
 

@@ -71,7 +71,7 @@ _STORAGE_PROBE_SECONDS = 3.0
 class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Run under SCHED_IDLE, which halves the p99 of `latest` during a solve. Off because a busy process of the same
     # scheduling group then leaves a worker 0.3% of a core, and `grid add` 17%; turn it on for a machine that runs only
-    # tdopf and has many readers. See journal/gateway.md.
+    # tdopf and has many readers. See journal/decisions/gateway.md.
     use_idle_policy: bool = False
     # Each worker's budget for the state of studies. By default, a machine's workers share a quarter of its memory.
     study_memory_bytes: Annotated[int, Meta(gt=0)] | None = None
@@ -241,7 +241,7 @@ def _get_study_memory_bytes(context: NodeContext) -> float:
 
 
 def _lower_cpu_priority(context: NodeContext) -> None:
-    """Keep this machine's workers from delaying its other nodes. See journal/fan-out.md and gateway.md."""
+    """Keep this machine's workers from delaying its other nodes. See journal/decisions/fan-out.md and gateway.md."""
     workers_per_core = max(_count_local_workers(context) / count_cores(), 1.0)
     # However many workers there are, together they have the weight of one process at _BASE_NICENESS per core.
     os.nice(_BASE_NICENESS + round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))

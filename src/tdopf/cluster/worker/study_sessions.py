@@ -1,4 +1,4 @@
-"""A worker's sessions of concurrent studies, within a memory budget. See journal/concurrent-studies.md.
+"""A worker's sessions of concurrent studies, within a memory budget. See journal/decisions/concurrent-studies.md.
 
 Dropping a session is always safe: its next request fails with ``MissingStateError``, and is resent with its history.
 """

@@ -20,7 +20,7 @@ from tdopf.solver.transmission.formulation import Formulation
 
 _STRICT_TOLERANCE_PU = 2e-6  # Just above the mismatch of a solved power flow.
 _SLOPE_STEP_MIN_PU = 1e-9  # Of the central difference of a voltage-dependent limit.
-# Beyond the point of collapse, the steps oscillate or the modes cycle. See journal/fast-screening.md.
+# Beyond the point of collapse, the steps oscillate or the modes cycle. See journal/decisions/fast-screening.md.
 _STALLED_STEP_LIMIT = 6  # Steps that do not halve the least mismatch since the last change of modes.
 _REPETITION_LIMIT = 3  # Visits of one set of modes, or returns of one bus to its setpoint.
 

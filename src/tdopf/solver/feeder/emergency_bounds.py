@@ -1,4 +1,4 @@
-"""The constraints that a feeder's emergency limits become; docs/degraded-results.md has the rules.
+"""The constraints that a feeder's emergency limits become; docs/reference/degraded-results.md has the rules.
 
 Each is its emergency limit, unless the feeder exceeds a limit of that kind by itself. Such an excess is bounded at a
 short bus; elsewhere currents are widened, and voltages are priced.

@@ -1,8 +1,9 @@
-"""A feeder's own choice of the sides of its loads' jumps, within ordinary rounds; see journal/local-decisions.md.
+"""A feeder's own choice of the sides of its loads' jumps, within ordinary rounds.
 
 A run lets a load on a jump draw any power between the two sides, which its model does not. Late in the run, the feeder
 confines such a load to the side of its band, by a voltage bound. It compares other sides by trials, with a quadratic
 model of the network. If the bounds' price shows that they cannot hold, it defers to the master's search.
+See journal/decisions/local-decisions.md.
 """
 
 import math

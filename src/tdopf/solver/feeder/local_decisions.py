@@ -1,4 +1,4 @@
-"""A feeder's solves by itself within one round, and its choice of bands; see journal/local-decisions.md."""
+"""A feeder's solves by itself within one round, and its choice of bands; see journal/decisions/local-decisions.md."""
 
 from tdopf.solver.feeder.kernels.excesses import Revision
 from tdopf.solver.feeder.kernels.newton import recenter_iterate

@@ -1,7 +1,7 @@
 """The response of a feeder's multipliers to a small shift of its DERs' bounds.
 
 A unique multiplier changes in proportion to the shift. Where a limit coincides with a bound, the two can exchange their
-multipliers, which change in proportion to the shift over their slacks. See journal/limit-at-a-der-bound.md.
+multipliers, which change in proportion to the shift over their slacks. See journal/bugs/limit-at-a-der-bound.md.
 """
 
 from functools import lru_cache

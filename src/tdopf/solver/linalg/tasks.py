@@ -1,4 +1,4 @@
-"""Kernels that run as ``TASK_COUNT`` independent tasks on several threads; see journal/master-speed.md.
+"""Kernels that run as ``TASK_COUNT`` independent tasks on several threads; see journal/decisions/master-speed.md.
 
 A task takes about as long as waking a thread, so idle threads poll for a short time, without the GIL. The calling
 thread runs every task that no other has claimed, so it never waits for a thread that a busy machine has not scheduled.

@@ -23,7 +23,7 @@ NetworkSolver = Callable[[TransmissionNetwork], MasterResult]
 
 _TOLERANCE_PU = 5e-7  # Of Q beyond a curve: above the solver's tolerance, and below that of the release check.
 _BINDING_DISTANCE_PU = 1e-4
-_NODE_LIMIT = 16  # No measured case has needed over 14; see journal/deleting-the-ladder.md.
+_NODE_LIMIT = 16  # No measured case has needed over 14; see journal/decisions/deleting-the-ladder.md.
 _IMPROVEMENT_NODE_LIMIT = 8  # The further nodes after a solution at which a split binds.
 
 

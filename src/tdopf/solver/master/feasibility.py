@@ -1,6 +1,6 @@
 """Whether a case has a feasible point: the two-stage method with no cost and a penalty on the violations.
 
-Every device that may move is relaxed to fractional settings. See journal/diagnosis.md.
+Every device that may move is relaxed to fractional settings. See journal/decisions/diagnosis.md.
 """
 
 import math

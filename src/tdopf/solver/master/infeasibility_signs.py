@@ -1,4 +1,7 @@
-"""Signs of infeasibility that end a first run early. They only start the diagnosis; see journal/diagnosis.md."""
+"""Signs of infeasibility that end a first run early. They only start the diagnosis.
+
+See journal/decisions/diagnosis.md.
+"""
 
 from collections import deque
 

@@ -1,4 +1,4 @@
-"""The master's searches among the sides of loads' jumps; see journal/load-between-sides-of-a-jump.md.
+"""The master's searches among the sides of loads' jumps; see journal/bugs/load-between-sides-of-a-jump.md.
 
 Feeders normally confine their loads within the run; see feeder/load_sides.py. These further runs serve the feeders that
 have deferred that choice, a result whose every excess may be due to a side, and a failed run.

@@ -1,4 +1,7 @@
-"""The shared iteration budget of a solve's searches for a cheaper solution; see journal/peak-missed-its-deadline.md."""
+"""The shared iteration budget of a solve's searches for a cheaper solution.
+
+See journal/bugs/peak-missed-its-deadline.md.
+"""
 
 from collections.abc import Callable
 from dataclasses import replace

@@ -1,4 +1,7 @@
-"""The passes that secure a dispatch: each screens the iterate, and corrects the master's rows; see docs/security.md."""
+"""The passes that secure a dispatch: each screens the iterate, and corrects the master's rows.
+
+See docs/reference/security.md.
+"""
 
 from dataclasses import replace
 from itertools import count

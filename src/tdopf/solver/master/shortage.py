@@ -1,7 +1,8 @@
-"""When a run takes in load shedding and priced overloads, and at which cost weight; see journal/priced-shortages.md.
+"""When a run takes in load shedding and priced overloads, and at which cost weight.
 
 A run without them whose multipliers end below their prices has solved the problem with them too. So an ordinary case
 never has these variables, and a shortage gets them in the middle of its run.
+See journal/decisions/priced-shortages.md.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""The voltage that a short bus would have otherwise, for its feeders; see docs/degraded-results.md.
+"""The voltage that a short bus would have otherwise, for its feeders; see docs/reference/degraded-results.md.
 
 An excess that a feeder has by itself is priced, and a shortage's prices would buy more of it. At a short bus it is
 therefore bounded by the excess at the *supply voltage*. Only the master can tell a shortage from a voltage drop.

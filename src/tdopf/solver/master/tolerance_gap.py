@@ -1,4 +1,4 @@
-"""The second diagnosis of a case without a verdict, as pure functions; see journal/edge-of-feasibility.md.
+"""The second diagnosis of a case without a verdict, as pure functions; see journal/bugs/edge-of-feasibility.md.
 
 No run converges on a case that is infeasible by as little as the first diagnosis tolerates, because the multipliers
 diverge. A stiffer penalty gives it a verdict.
@@ -34,7 +34,7 @@ def is_marginal_violation(certificate: Certificate, bus_count: int, tolerance: f
 def is_violation_within_mismatch(certificate: Certificate, options: SolverOptions) -> bool:
     """Return whether an inaccurate certificate blames a feeder for less than the largest boundary mismatch.
 
-    Its search has stalled short of that violation's accuracy; see journal/marginal-verdict-of-seed-9504.md.
+    Its search has stalled short of that violation's accuracy; see journal/bugs/marginal-verdict-of-seed-9504.md.
     """
     if certificate.is_accurate(options.significant_error_fraction):
         return False

@@ -13,7 +13,7 @@ from tdopf.solver.transmission.constraints.catalog import Constraints
 from tdopf.solver.transmission.constraints.flows import FlowLimits
 from tdopf.solver.transmission.formulation import Formulation
 
-# With more dual regularization, the steps would ignore such a branch's limit. See journal/rated-bus-tie.md.
+# With more dual regularization, the steps would ignore such a branch's limit. See journal/bugs/rated-bus-tie.md.
 TIE_REGULARIZATION_MAX = 0.1
 _TIE_ADMITTANCE_MIN_PU = 1.25e5  # Failures began between 1e5, the import's value for a zero impedance, and 3e5.
 _LINE_ADMITTANCE_PU = 10.0

@@ -2,7 +2,7 @@
 
 Negative prices reward losses, so the negative curvature lies in the differences of angle and voltage across branches.
 ``M`` is the Laplacian of those differences, weighted by each branch's own curvature. A multiple of the identity would
-also shorten the steps that cause no flow; see journal/nonconvexity.md.
+also shorten the steps that cause no flow; see journal/decisions/nonconvexity.md.
 """
 
 import math

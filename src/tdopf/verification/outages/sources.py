@@ -1,4 +1,4 @@
-"""How the generators and DC converters of an operating point respond to an outage, by the rules of docs/security.md."""
+"""How the generators and DC converters respond to an outage, by the rules of docs/reference/security.md."""
 
 from typing import NamedTuple
 

@@ -1,7 +1,7 @@
 """The share of the feeders that each machine gets, from its speed in recent solves and its distance from the leader.
 
 A round waits for its slowest machine. CPU time does not reveal one whose virtual cores wait for their host. See
-journal/fan-out.md and journal/sites.md.
+journal/decisions/fan-out.md and journal/decisions/sites.md.
 """
 
 import math

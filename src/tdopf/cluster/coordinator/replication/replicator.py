@@ -113,7 +113,8 @@ class Replicator:
     def hold_placement(self) -> Iterator[None]:
         """Move no feeder for a lost or joining worker during a solve, for up to ``_MAX_HOLD_SECONDS``.
 
-        Loading models would delay the rounds, and a new standby would replay the solve again. See journal/hedging.md.
+        Loading models would delay the rounds, and a new standby would replay the solve again.
+        See journal/decisions/hedging.md.
         """
         self._held_until = self._loop.time() + _MAX_HOLD_SECONDS
         try:
@@ -142,7 +143,7 @@ class Replicator:
         """Return when the directory is current enough to route a case: it then knows who has the warm starts.
 
         A pause may have left them with one copy. The second is then made during the solve, which needs little of the
-        network, so that standbys can continue it. See journal/single-copy-warm-start.md.
+        network, so that standbys can continue it. See journal/bugs/single-copy-warm-start.md.
         """
         while not (self._has_inventories() and self.directory.placement.keys() == self._model.blobs.keys()):
             self._reconcile()

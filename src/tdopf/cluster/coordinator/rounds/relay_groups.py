@@ -1,4 +1,4 @@
-"""Joins the batches of each machine's workers into one, for its relay. No I/O. See journal/fan-out.md."""
+"""Joins the batches of each machine's workers into one, for its relay. No I/O. See journal/decisions/fan-out.md."""
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Set

@@ -1,6 +1,6 @@
 """One scatter-gather round as a pure state machine: which worker to ask, when to hedge, and which reply to use.
 
-There are no sockets or clocks here; time arrives in the events. journal/hedging.md explains the thresholds.
+There are no sockets or clocks here; time arrives in the events. journal/decisions/hedging.md explains the thresholds.
 """
 
 import math

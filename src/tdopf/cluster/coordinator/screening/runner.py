@@ -1,4 +1,7 @@
-"""Screens each result that becomes ``latest``, and attaches the report to its case. See journal/contingencies.md."""
+"""Screens each result that becomes ``latest``, and attaches the report to its case.
+
+See journal/decisions/contingencies.md.
+"""
 
 import asyncio
 import logging

@@ -2,7 +2,7 @@
 
 A request costs its worker about 2 ms, and the slowest worker delays every round, so a batch's study uses only as many
 workers as a group has. The workers at one index of all groups are a *shard*. Each borrows the feeders of the others, so
-a study can take any of them. See journal/concurrent-studies.md.
+a study can take any of them. See journal/decisions/concurrent-studies.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The bands of the priced excesses; docs/degraded-results.md defines the cost.
+"""The bands of the priced excesses; docs/reference/degraded-results.md defines the cost.
 
 A group of limits whose excesses have the Euclidean norm ``r``, in their units, costs
 ``unit_cost * (r**2 / (2 * band) + band_cost)``. The band is a power of four, or 0 while the limits hold.

@@ -1,4 +1,4 @@
-"""The fraction of a feeder's load that is shed; see journal/feeder-load-shedding.md.
+"""The fraction of a feeder's load that is shed; see journal/decisions/feeder-load-shedding.md.
 
 It is the control between the DERs' and the devices'. It couples every load, so the tree's factorization treats it as a
 parameter: a first pair of sweeps gives its sensitivity column, in the lane BY_BARRIER, and the second the ordinary
