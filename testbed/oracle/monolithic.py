@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.forecast import apply_overrides
 from tdopf.model.solution import FeederSolution, TransmissionSolution
+from tdopf.results.feeder_case import prepare_feeder
 from tdopf.verification.secondary_costs import compute_control_cost
 from testbed.oracle.feeder import FeederModel, compute_edge_distance_pu
 from testbed.oracle.program import (
@@ -72,7 +72,8 @@ def resolve_forecast(grid, forecast):
     if forecast is None:
         return grid.header.transmission, grid.feeders, [feeder.conditions for feeder in grid.feeders]
     pairs = zip(grid.feeders, forecast.feeders, strict=True)
-    return forecast.transmission, grid.feeders, [apply_overrides(*pair, grid.header.settings) for pair in pairs]
+    cases = [prepare_feeder(*pair, grid.header.settings) for pair in pairs]
+    return forecast.transmission, tuple(case.feeder for case in cases), [case.conditions for case in cases]
 
 
 class CombinedModel:

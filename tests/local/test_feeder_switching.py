@@ -7,6 +7,7 @@ import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast, read_forecast
 from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
@@ -77,11 +78,24 @@ def test_result_fails_the_release_check_with_other_switch_states(directory, grid
     assert not verify_result(grid, transfer, solve_grid(grid, None, process_count=1)).passed
 
 
+def test_earlier_result_may_lack_the_rows_of_a_de_energised_section(grid):
+    files = solve_grid(grid, None, process_count=1)
+    ders, devices = (decode_table(files[name]) for name in ("ders.parquet", "devices.parquet"))
+    files |= {
+        "ders.parquet": encode_table(ders[:1].drop_columns("stored_kwh")),
+        "devices.parquet": encode_table(devices[:2]),
+    }
+    assert [violation.limit for violation in verify_result(grid, None, files).violations] == ["digest"]
+    files["devices.parquet"] = encode_table(devices[:1])
+    assert "missing_row" in [violation.limit for violation in verify_result(grid, None, files).violations]
+
+
 def test_disconnected_elements_are_named_and_keep_their_state(directory, grid):
     files = solve_grid(grid, read_rows(directory, grid, "line.sectionalizer,false", "load.c,,,0.5"), process_count=1)
     assert read_summary(files)["warnings"] == [
         "feeder f: open switches disconnect 1 MW of load, which is not served: load.c; storage.d"
     ]
+    assert read_column(files, "boundaries", "disconnected_mw", "feeder") == {"f": 1}
     assert read_column(files, "ders", "p_kw") == {"storage.d": 0, "generator.lv": 0}
     assert read_column(files, "ders", "price_per_mwh") == {"storage.d": None, "generator.lv": None}
     assert read_column(files, "ders", "stored_kwh")["storage.d"] == 200

@@ -77,6 +77,9 @@ def test_last_result_gives_the_outputs_and_the_voltage(grid):
     )  # The generator starts, and the voltage rises.
     assert read_outcome(second) == (pytest.approx(2.3, abs=2e-4), [])
     assert verify_result(grid, forecast, second).passed
+    scale = decode_table(second["boundaries.parquet"])["load_scale"][0].as_py()
+    scaled = parse_rows(grid, f"f,load.a,,{scale}", f"f,load.b,,{scale}", FIXED_VOLTAGE)
+    assert read_outcome(solve_grid(grid, scaled, process_count=1))[0] == pytest.approx(2.3, abs=2e-4)
 
 
 @pytest.mark.parametrize("measured_mw", [-5, 2300])

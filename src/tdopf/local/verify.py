@@ -28,7 +28,7 @@ from tdopf.model.forecast import Forecast, apply_energy_limits, create_empty_for
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
-from tdopf.results.feeder_case import prepare_feeder
+from tdopf.results.feeder_case import add_parked_rows, prepare_feeder
 from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
@@ -81,11 +81,18 @@ def verify_result(
         feeder, conditions = case.feeder, case.conditions
         tables = tables_by_feeder[feeder.name]
         stated_kwh = tables[DERS.name].pop("stored_kwh", None)  # Earlier results lack it.
+        all_rows = add_parked_rows(feeder, tables) if stated_kwh is None else tables
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
         recorder = ExcessRecorder(emergency_limits) if emergency_limits else None
         shed_fraction = shed_fractions.get(feeder.name, 0.0)
         check, limits = verify_feeder(
-            feeder, conditions, tables, bus_voltage_pu, network.base_mva, recorder=recorder, shed_fraction=shed_fraction
+            feeder,
+            conditions,
+            all_rows,
+            bus_voltage_pu,
+            network.base_mva,
+            recorder=recorder,
+            shed_fraction=shed_fraction,
         )
         if stated_kwh is not None and not check.violations:
             names = tables[DERS.name]["element"]

@@ -153,6 +153,8 @@ BOUNDARIES = ResultTable(
         ResultColumn("vm_pu", float, "pu", "The voltage magnitude of that bus."),
         ResultColumn("p_mw", float, "MW", "The drawn active power.", min_change=1e-3),
         ResultColumn("q_mvar", float, "Mvar", "The drawn reactive power.", min_change=1e-3),
+        ResultColumn("disconnected_mw", float, "MW", "The load behind the forecast's open switches.", is_optional=True),
+        ResultColumn("load_scale", float, "", "The loads' factor from a measured head power.", is_optional=True),
     ),
     key=("feeder",),
     element_kind="boundary",

@@ -6,8 +6,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, NameArray
+from tdopf.model.conditions import get_device_names
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions, GridSettings
+from tdopf.model.result import Columns, Tables
+from tdopf.model.result_tables import DERS, DEVICES
 from tdopf.model.switching import SwitchStates, list_switch_states, switch_feeder
 from tdopf.results.head_measurement import compute_load_scale, estimate_der_outputs, scale_consuming_loads
 from tdopf.verification.power_flow import analyze_jacobian
@@ -91,6 +94,31 @@ def _find_disconnections(
 def _join_names(names: NameArray) -> str:
     remainder = f" and {len(names) - _LISTED_NAME_COUNT} more" if len(names) > _LISTED_NAME_COUNT else ""
     return ", ".join(name.decode() for name in names[:_LISTED_NAME_COUNT].tolist()) + remainder
+
+
+def build_live_columns(states: Sequence[LiveState | None]) -> Columns:
+    """Return the optional columns of boundaries.parquet."""
+    return {
+        "disconnected_mw": np.array([state.disconnected_mw if state else 0.0 for state in states], float),
+        "load_scale": np.array([state and state.load_scale for state in states], float),
+    }
+
+
+def add_parked_rows(feeder: Feeder, tables: Tables) -> Tables:
+    """Return ``tables`` with the rows that an earlier release omitted: those of de-energised DERs and devices."""
+    if feeder.topology is None:
+        return tables
+    device_names, der_count = get_device_names(feeder.circuit), len(feeder.circuit.ders.name)
+    idle_rows = {
+        DERS.name: {"element": feeder.circuit.ders.name, "p_kw": np.zeros(der_count), "q_kvar": np.zeros(der_count)},
+        DEVICES.name: {"element": device_names, "setting": feeder.conditions.device_setting},
+    }
+    masks = (feeder.topology.is_parked_der, np.isin(device_names, feeder.topology.absent_names))
+    tables = dict(tables)
+    for (name, rows), is_parked in zip(idle_rows.items(), masks, strict=True):
+        is_added = is_parked & ~np.isin(rows["element"], tables[name]["element"])
+        tables[name] = {column: np.append(tables[name][column], values[is_added]) for column, values in rows.items()}
+    return tables
 
 
 def describe_live_states(feeder_names: Sequence[str], states: Sequence[LiveState | None]) -> Iterator[str]:

@@ -27,7 +27,7 @@ from tests.support.solved_grid import SolvedGrid, copy_solved_grid
 EXPECTED_COLUMNS = {
     "buses.parquet": ["bus", "vm_pu", "va_deg", "price_per_mwh", "price_per_mvarh"],
     "generators.parquet": ["gen", "bus", "p_mw", "q_mvar", "vm_pu"],
-    "boundaries.parquet": ["feeder", "bus", "vm_pu", "p_mw", "q_mvar"],
+    "boundaries.parquet": ["feeder", "bus", "vm_pu", "p_mw", "q_mvar", "disconnected_mw", "load_scale"],
     "ders.parquet": ["feeder", "element", "p_kw", "q_kvar", "price_per_mwh", "price_per_mvarh", "stored_kwh"],
     "devices.parquet": ["feeder", "element", "setting", "held", "model_setting"],
     "nodes.parquet": ["feeder", "node", "vm_pu", "va_deg"],
