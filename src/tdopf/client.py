@@ -358,12 +358,12 @@ class Client(FeederMethods, TokenMethods):
             if time.monotonic() >= expiry:
                 return None
 
-    def get_result(self, grid: str, case_id: CaseId | types.LatestSummary = types.LATEST) -> Result:
+    def get_result(self, grid: str, case_id: CaseId | types.Case | types.LatestSummary = types.LATEST) -> Result:
         """Return the result of a published case; by default, the latest. A bare time follows corrections.
 
-        A reply of ``get_latest`` or ``wait_for_latest`` gives its own result, with its staleness.
+        A reply of ``get_latest`` or ``wait_for_latest`` gives its own result, with its staleness. So does a ``Case``.
         """
-        freshness = None
+        freshness, case_id = None, case_id.result_id if isinstance(case_id, types.Case) else case_id
         if isinstance(case_id, types.LatestSummary):
             assert case_id.forecast_time
             freshness, case_id = get_freshness(case_id), format_revision(case_id.forecast_time, case_id.revision)

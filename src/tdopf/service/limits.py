@@ -29,7 +29,7 @@ class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_future_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
     # Of one table. One that names every load of 2,400 feeders is about 40 MB as CSV.
     max_forecast_bytes: _PositiveInt = 512 << 20
-    max_contribution_bytes: _PositiveInt = 64 << 20
+    max_contribution_bytes: _PositiveInt = 64 << 20  # Of one table of contributed rows.
     # Of the tables being received or validated; as much again for priority forecasts.
     max_buffered_bytes: _PositiveInt = 1 << 30
     max_download_bytes: _PositiveInt = 2 << 30  # Of all the distinct result files being sent.
