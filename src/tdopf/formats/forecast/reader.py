@@ -1,7 +1,7 @@
 """Reader of forecast tables: from CSV or Parquet bytes to validated overrides per feeder."""
 
 import hashlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from functools import partial
 from itertools import compress
@@ -204,23 +204,29 @@ def _resolve_horizon(
     table: pa.Table, offsets: FloatArray, index: GridIndex, source: str, warnings: list[str]
 ) -> Forecast:
     """Return the binding interval with its advisory ones, which end before the first that raises ``_IslandError``."""
+
+    def resolve_advisory_rows(rows: pa.Table) -> Forecast | InputError:
+        try:
+            return _resolve_interval(rows, index, source, [])
+        except InputError as error:
+            return type(error)(*error.problems)  # Its traceback would keep the interval's arrays.
+
+    resolutions: dict[float, Future[Forecast | InputError]] = {}
     with ThreadPoolExecutor(_INTERVAL_THREAD_COUNT) as executor:
         binding = executor.submit(_resolve_interval, select_binding_rows(table, offsets), index, source, warnings)
-        resolutions = {
-            offset: executor.submit(_resolve_interval, rows, index, source, [])
-            for offset, rows in iterate_advisory_tables(table, offsets, index)
-        }
+        for offset, rows in iterate_advisory_tables(table, offsets, index):
+            resolutions[offset] = executor.submit(resolve_advisory_rows, rows)
+            wait(list(resolutions.values())[:-_INTERVAL_THREAD_COUNT])  # Each table may have a million rows.
     forecast, advisory, truncations = binding.result(), list[Forecast](), list[str]()
     problems: dict[str, str] = {}  # An inherited row has the same problem in every later interval.
     for offset, resolution in resolutions.items():
-        try:
-            interval = replace(resolution.result(), offset_minutes=offset, warnings=())
-            advisory += [] if truncations else [interval]
-        except _IslandError as error:
-            reason = error.problems[0].removeprefix(f"{source}: ")
+        if isinstance(outcome := resolution.result(), Forecast):
+            advisory += [] if truncations else [replace(outcome, offset_minutes=offset, warnings=())]
+        elif isinstance(outcome, _IslandError):
+            reason = outcome.problems[0].removeprefix(f"{source}: ")
             truncations.append(f"{source}: the intervals from {OFFSET_COLUMN} {offset:g} are ignored: {reason}")
-        except InputError as error:
-            for text in error.problems if len(problems) < MAX_PROBLEMS_PER_RULE else ():
+        elif len(problems) < MAX_PROBLEMS_PER_RULE:
+            for text in outcome.problems:
                 problems.setdefault(text, f"{source}: {OFFSET_COLUMN} {offset:g}: {text.removeprefix(f'{source}: ')}")
     if problems:
         raise InputError(*problems.values())
