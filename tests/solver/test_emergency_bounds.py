@@ -4,6 +4,7 @@ import itertools
 from dataclasses import replace
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
@@ -12,10 +13,13 @@ from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU, ALLOWANCE_RELATIVE_MARGIN
 from tdopf.model.forecast import FeederOverrides, apply_overrides
-from tdopf.solver.feeder import standalone
-from tdopf.solver.feeder.emergency_bounds import EmergencyBounds
+from tdopf.solver.feeder import emergency_bounds, standalone
+from tdopf.solver.feeder.emergency_bounds import Allowance, EmergencyBounds
 from tdopf.solver.feeder.model.formulation import Formulation
-from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.feeder.state import get_appended_iterate
+from tdopf.solver.interface import ConvergenceError, FeederCommand, InfeasibleError, Operation
+from tdopf.solver.protocol import StartParameters
 from testbed.grids import write_grid_directory
 from tests.solver.test_excess_prices import read_rows
 
@@ -276,3 +280,52 @@ def test_standalone_solve_searches_positions_only_if_the_nearest_ones_fail(tmp_p
     bounds = EmergencyBounds(formulation, conditions, settings.emergency_limits, FIXED_BUS)
     assert bounds.exceeded_kinds.tolist() == [is_exceeded, False, False]
     assert search.called == is_exceeded
+
+
+def compute_consecutive_bounds(grid, load_factors):
+    """Yield the bounds at each factor of the loads, without and with the warm start of the previous one."""
+    (feeder,), settings, warm_start = grid.feeders, grid.header.settings, None
+    formulation, nominal = Formulation(feeder), apply_overrides(feeder, FeederOverrides(), settings)
+    for factor in load_factors:
+        conditions = replace(nominal, load_kw=factor * nominal.load_kw, load_kvar=factor * nominal.load_kvar)
+        formulation.update_network(conditions)
+        inputs = (formulation, conditions, settings.emergency_limits, FIXED_BUS)
+        yield EmergencyBounds(*inputs), (warm := EmergencyBounds(*inputs, warm_start))
+        warm_start = warm.get_warm_start()
+
+
+@pytest.mark.parametrize(("commands", "ohms", "amps"), [(REGULATOR, 9.0, 2000), (INVERTER, 0.3, 100)])
+def test_warm_standalone_solve_gives_the_cold_bounds_without_a_search(tmp_path, monkeypatch, commands, ohms, amps):
+    grid = create_grid(tmp_path, FIXED_BUS, commands, ohms=ohms, amps=amps)
+    monkeypatch.setattr(emergency_bounds, "minimize_excesses", search := Mock(wraps=standalone.minimize_excesses))
+    for index, (cold, warm) in enumerate(compute_consecutive_bounds(grid, [1.0, 1.03, 0.98])):
+        expected = cold.compute_bounds(Allowance(1.0))
+        search.reset_mock()
+        for bounds, expected_bounds in zip(warm.compute_bounds(Allowance(1.0)), expected, strict=True):
+            assert bounds == pytest.approx(expected_bounds, rel=1e-3)
+        assert warm.exceeded_kinds.any()
+        assert search.called == (index == 0)
+
+
+def test_warm_standalone_solve_moves_a_tap_that_avoids_the_excess(tmp_path):
+    grid = create_grid(tmp_path, FIXED_BUS, REGULATOR, ohms=3.0)
+    for cold, warm in compute_consecutive_bounds(grid, [0.9, 1.2, 3.0, 1.0]):
+        assert warm.exceeded_kinds.tolist() == cold.exceeded_kinds.tolist()
+
+
+def test_cold_start_ignores_the_standalone_warm_start(tmp_path):
+    grid = create_grid(tmp_path, FIXED_BUS, INVERTER, amps=100)
+    (feeder,), settings = grid.feeders, grid.header.settings
+    conditions, solver = apply_overrides(feeder, FeederOverrides(), settings), FeederSolver(feeder)
+
+    def start_run(is_warm):
+        command = FeederCommand(Operation.START, 0.1, 1e6, StartParameters(is_warm, 0.01, 0.0))
+        return solver.execute_command(command, np.array([1.0, 0.3, 0.0, 0.0, *FIXED_BUS, 0.0]))
+
+    solver.begin_case(conditions, None, settings.emergency_limits)
+    expected = start_run(False), solver.get_warm_start()
+    assert get_appended_iterate(expected[1]) is not None
+    solver.begin_case(conditions, expected[1], settings.emergency_limits)
+    start_run(True)
+    assert start_run(False).tobytes() == expected[0].tobytes()
+    assert solver.get_warm_start().tobytes() == expected[1].tobytes()

@@ -3,17 +3,18 @@
 Each is its emergency limit, unless the feeder exceeds a limit of that kind by itself. Such an excess is bounded at a
 short bus; elsewhere currents are widened, and voltages are priced.
 
-Every bound is a function of the case's conditions and an ``Allowance``, so the standalone solves
+Every bound is a function of the case's conditions, its warm start and an ``Allowance``, so the standalone solves
 are only cached, and are no part of a checkpoint.
 """
 
+from collections.abc import Callable
 from copy import copy
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.emergency_limits import (
     ALLOWANCE_MARGIN_PU,
     ALLOWANCE_RELATIVE_MARGIN,
@@ -28,7 +29,7 @@ from tdopf.solver.feeder.excess_pricing import ExcessPricing, add_emergency_pric
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.limited_phasors import measure_limit_values
 from tdopf.solver.feeder.model.formulation import Formulation
-from tdopf.solver.feeder.standalone import StandaloneState, minimize_excesses, solve_power_flow
+from tdopf.solver.feeder.standalone import StandaloneState, continue_minimum, minimize_excesses, solve_power_flow
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.violations import apply_bounds
 
@@ -49,7 +50,7 @@ class Allowance(NamedTuple):
 
 
 class EmergencyBounds:
-    """Those of one feeder in one case."""
+    """Those of one feeder in one case. ``warm_start`` is an earlier case's ``get_warm_start``."""
 
     def __init__(
         self,
@@ -57,11 +58,18 @@ class EmergencyBounds:
         conditions: FeederConditions,
         limits: EmergencyLimits,
         bus_limits_pu: tuple[float, float],
+        warm_start: FloatArray | None = None,
     ) -> None:
+        self.warm_start = warm_start
         self._formulation, self._conditions, self._limits = formulation, conditions, limits
         self.bus_limits_pu, self._voltages = bus_limits_pu, compute_ordinary_voltages(*bus_limits_pu)
         self._states: dict[float, StandaloneState | None] = {}  # By bus voltage.
         self._constrained: dict[Allowance, tuple[Formulation, FeederConditions]] = {}
+
+    def get_warm_start(self) -> FloatArray | None:
+        """Return the iterate of the standalone solve at the nominal voltage, if this case has needed one."""
+        state = self._states.get(self._voltages.nominal)
+        return state.iterate if state else None
 
     @cached_property
     def _stated(self) -> LimitValues:
@@ -78,8 +86,19 @@ class EmergencyBounds:
         inputs, voltage = (self._formulation, self._conditions), self._voltages.nominal
         if (idle := solve_power_flow(*inputs, voltage)) and self._meets_limits(idle):
             return idle
-        self._states[voltage] = minimize_excesses(*inputs, self._limits, voltage, idle, self._meets_limits)
+        self._states[voltage] = self._minimize_excesses(voltage, self.warm_start, idle, self._meets_limits)
         return self._states[voltage] or idle
+
+    def _minimize_excesses(
+        self,
+        voltage: float,
+        iterate: FloatArray | None,
+        start: StandaloneState | None,
+        is_sufficient: Callable[[StandaloneState], bool] | None = None,
+    ) -> StandaloneState | None:
+        inputs = (self._formulation, self._conditions, self._limits, voltage)
+        state = None if iterate is None else continue_minimum(*inputs, iterate, is_sufficient)
+        return state or minimize_excesses(*inputs, start, is_sufficient)
 
     def _meets_limits(self, state: StandaloneState) -> bool:
         return not state.values.find_exceeded_kinds(self._stated, _TOLERANCE).any()
@@ -104,7 +123,7 @@ class EmergencyBounds:
     def _solve_standalone(self, voltage: float) -> StandaloneState | None:
         start = self._nominal_state
         if voltage not in self._states:
-            self._states[voltage] = minimize_excesses(self._formulation, self._conditions, self._limits, voltage, start)
+            self._states[voltage] = self._minimize_excesses(voltage, start.iterate if start else None, start)
         return self._states[voltage]
 
     def _find_reference_state(self, voltage: float) -> StandaloneState | None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -9,10 +10,10 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.emergency_limits import EmergencyLimits, LimitValues
 from tdopf.model.grid import FeederConditions
-from tdopf.solver.feeder.devices import hold_devices, list_device_ranges
+from tdopf.solver.feeder.devices import DeviceRange, fix_devices, hold_devices, list_device_ranges
 from tdopf.solver.feeder.excess_pricing import build_standalone_pricing
-from tdopf.solver.feeder.kernels.excesses import Revision
-from tdopf.solver.feeder.kernels.layout import CURRENT
+from tdopf.solver.feeder.kernels.excesses import KIND_COUNT, Revision
+from tdopf.solver.feeder.kernels.layout import CURRENT, RATIO_GRADIENT
 from tdopf.solver.feeder.kernels.linearization import linearize_iterate
 from tdopf.solver.feeder.kernels.newton import recenter_iterate
 from tdopf.solver.feeder.kernels.selection import revise_pricing
@@ -20,12 +21,14 @@ from tdopf.solver.feeder.limited_phasors import measure_limit_values
 from tdopf.solver.feeder.master_step import follow_master
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.rounding import round_devices
+from tdopf.solver.feeder.state import get_iterate_length
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import Action, AdvanceParameters, DevicePolicy, Request
 
 _PRICE_SCALE = 0.01
 _TOLERANCE_PU = 1e-4  # Of the residuals and the bus voltage; far within the margins of emergency_bounds.py.
-_POWER_FLOW_STEP_LIMIT, _ROUND_LIMIT = 28, 40
+_POWER_FLOW_STEP_LIMIT, _ROUND_LIMIT, _CONTINUATION_ROUND_LIMIT = 28, 40, 8
+_NEGLIGIBLE_EXCESS_FRACTION = 0.03
 _FIXED_VOLTAGE_COMPLIANCE = 1e-15
 
 
@@ -33,6 +36,7 @@ class StandaloneState(NamedTuple):
     control: FloatArray
     currents: FloatArray  # ``Iterate.point[CURRENT]``, from which another solve can start.
     values: LimitValues
+    iterate: FloatArray | None  # For ``continue_minimum``. A mere power flow has none.
 
 
 def solve_power_flow(
@@ -55,9 +59,11 @@ def solve_power_flow(
     return None
 
 
-def _measure_state(formulation: Formulation, subproblem: Subproblem) -> StandaloneState:
+def _measure_state(
+    formulation: Formulation, subproblem: Subproblem, iterate: FloatArray | None = None
+) -> StandaloneState:
     currents = subproblem.iterate.point[CURRENT].copy()
-    return StandaloneState(subproblem.control.copy(), currents, measure_limit_values(formulation, subproblem))
+    return StandaloneState(subproblem.control.copy(), currents, measure_limit_values(formulation, subproblem), iterate)
 
 
 def minimize_excesses(
@@ -72,19 +78,7 @@ def minimize_excesses(
 
     The search starts at the currents of ``start``. It ends early with any such power flow that ``is_sufficient``.
     """
-    no_cost, options = np.zeros_like(conditions.der_cost_per_mwh), formulation.options
-    conditions = replace(
-        conditions,
-        der_cost_per_mwh=no_cost,
-        der_cost_per_mw2h=no_cost,
-        der_discharge_premium_per_mwh=None,
-        der_secondary_costs=None,
-        device_operation_cost=0.0,
-    )
-    problem = formulation.build_problem(conditions, _PRICE_SCALE)
-    # The duals are per MVA, and the damping limits how fast they can grow.
-    pricing = build_standalone_pricing(formulation, problem, limits, _PRICE_SCALE * min(formulation.size_mva, 1.0))
-    subproblem = Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
+    subproblem, options = _create_subproblem(formulation, conditions, limits), formulation.options
     subproblem.start_cold(voltage, 0j, options.standalone_barrier, start.currents if start else 0.0)
     revise_pricing(subproblem.arrays, Revision.START.value)
     linearize_iterate(subproblem.arrays)
@@ -97,7 +91,7 @@ def minimize_excesses(
             state, ratios = subproblem.export_state(), iterate.control[subproblem.first_ratio :]
             ratios[:] = [each.values[each.find_nearest_position(x)] for each, x in zip(ranges, ratios, strict=True)]
             if (flow := solve_power_flow(formulation, conditions, voltage, iterate)) and is_sufficient(flow):
-                return flow
+                return flow._replace(iterate=state[: get_iterate_length(state)].copy())
             subproblem.import_state(state)  # The power flow has used the same scratch memory.
     if is_solved and ranges:
         round_devices(subproblem, ranges, 0.0, DevicePolicy.OPTIMIZE, None)
@@ -105,7 +99,67 @@ def minimize_excesses(
         revise_pricing(subproblem.arrays, Revision.RAISE.value)
         linearize_iterate(subproblem.arrays)
         is_solved = any(_follow_central_path(subproblem, voltage))
-    return _measure_state(formulation, subproblem) if is_solved else None
+    return _measure_state(formulation, subproblem, subproblem.export_iterate()) if is_solved else None
+
+
+def continue_minimum(
+    formulation: Formulation,
+    conditions: FeederConditions,
+    limits: EmergencyLimits,
+    voltage: float,
+    iterate: FloatArray,
+    is_sufficient: Callable[[StandaloneState], bool] | None = None,
+) -> StandaloneState | None:
+    """Like ``minimize_excesses``, from the ``iterate`` of other conditions or another voltage, and at its positions.
+
+    Return None unless the result ``is_sufficient``, or other positions promise to change no emergency excess.
+    """
+    subproblem = _create_subproblem(formulation, conditions, limits)
+    if not subproblem.import_iterate(iterate):
+        return None
+    ranges, ratios = list_device_ranges(formulation, conditions), subproblem.control[subproblem.first_ratio :].tolist()
+    positions = list(map(DeviceRange.find_nearest_position, ranges, ratios))
+    fix_devices(subproblem, [each.values[position] for each, position in zip(ranges, positions, strict=True)])
+    subproblem.scalars["voltage"] = voltage
+    subproblem.select_limits()
+    recenter_iterate(subproblem.arrays, formulation.options.rounding_barrier)
+    revise_pricing(subproblem.arrays, Revision.START.value)
+    linearize_iterate(subproblem.arrays)
+    if not any(islice(_follow_central_path(subproblem, voltage), _CONTINUATION_ROUND_LIMIT)):
+        return None
+    state = _measure_state(formulation, subproblem, subproblem.export_iterate())
+    is_final = (is_sufficient and is_sufficient(state)) or _are_positions_stationary(subproblem, ranges, positions)
+    return state if is_final else None
+
+
+def _are_positions_stationary(subproblem: Subproblem, ranges: list[DeviceRange], positions: list[int]) -> bool:
+    """Return whether a step of every device would gain less than a small part of any emergency excess costs."""
+    gradient, gain = subproblem.work.pivots[subproblem.first_ratio :, RATIO_GRADIENT].tolist(), 0.0
+    for each, position, slope in zip(ranges, positions, gradient, strict=True):
+        neighbours = each.values[max(position - 1, 0) : position + 2]
+        gain += max(slope * (each.values[position] - value) for value in neighbours)
+    emergency = subproblem.pricing.groups[KIND_COUNT:]
+    exceeded = emergency[emergency["band"] > 0]
+    # An excess times its marginal price; see kernels/excesses.py.
+    costs = exceeded["unit_cost"] * np.clip(exceeded["band"] / exceeded["largest_discount"] ** 2, 1.0, None)
+    costs *= exceeded["band"].clip(max=1.0) * subproblem.problem.limit_weight
+    return gain <= _NEGLIGIBLE_EXCESS_FRACTION * min(costs, default=0.0)
+
+
+def _create_subproblem(formulation: Formulation, conditions: FeederConditions, limits: EmergencyLimits) -> Subproblem:
+    no_cost = np.zeros_like(conditions.der_cost_per_mwh)
+    conditions = replace(
+        conditions,
+        der_cost_per_mwh=no_cost,
+        der_cost_per_mw2h=no_cost,
+        der_discharge_premium_per_mwh=None,
+        der_secondary_costs=None,
+        device_operation_cost=0.0,
+    )
+    problem = formulation.build_problem(conditions, _PRICE_SCALE)
+    # The duals are per MVA, and the damping limits how fast they can grow.
+    pricing = build_standalone_pricing(formulation, problem, limits, _PRICE_SCALE * min(formulation.size_mva, 1.0))
+    return Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
 
 
 def _follow_central_path(subproblem: Subproblem, voltage: float) -> Iterator[bool]:
