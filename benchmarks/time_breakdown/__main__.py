@@ -69,10 +69,11 @@ class TracedDriver:
         return outcome
 
 
-def solve_forecasts(driver: TracedDriver, directory: Path, indices: range) -> Iterator[float]:
+def solve_forecasts(driver: TracedDriver, directory: Path, indices: range, look_ahead_minutes: int) -> Iterator[float]:
     """Yield each forecast's latency."""
     if (directory / "real_day.json").exists():
-        yield from (sample.latency_seconds for sample in run_intervals(driver, RealDay(directory), indices))
+        samples = run_intervals(driver, RealDay(directory), indices, look_ahead_minutes)
+        yield from (sample.latency_seconds for sample in samples)
         return
     series = ForecastSeries(directory, ForecastSchedule())
     for index in range(len(indices)):
@@ -97,6 +98,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("grid_directory", type=Path)
     parser.add_argument("--hours", type=parse_hours, default=parse_hours("16.5-17.25"), metavar="START-END")
+    parser.add_argument("--look-ahead", type=int, default=0, metavar="MINUTES", help="only for the real day")
     parser.add_argument("--processes", type=int, help="workers; default: one per core")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.NAME=VALUE", help="a cluster setting")
     parser.add_argument("--spans", type=Path, metavar="FILE", help="also append every span to FILE, as JSON lines")
@@ -111,7 +113,7 @@ def main() -> None:
     bus_count = len(read_grid_definition(options.grid_directory).header.transmission.buses.number)
     with cluster.open_driver(options.grid_directory, options.processes, options.set) as cluster_driver:
         driver = TracedDriver(cluster_driver, hardware, bus_count, options.spans)
-        latencies = list(solve_forecasts(driver, options.grid_directory, options.hours))
+        latencies = list(solve_forecasts(driver, options.grid_directory, options.hours, options.look_ahead))
     print_summary(driver, hardware, latencies)
     sys.exit(len(driver.segments) < len(latencies))
 

@@ -17,7 +17,7 @@ class Work(NamedTuple):
     byte_count: float
 
 
-# Estimated from block sizes; journal/time-breakdown.md derives them.
+# Estimated from block sizes; journal/measurements/time-breakdown.md derives them.
 _FEEDER_NODE = Work(2.8e6 / 1740, 0.61e6 / 1740)  # Per factorization and solve.
 _MASTER_BUS = Work(0.4e9 / 10192, 0.15e9 / 10192)  # Per iteration.
 _SCREENED_BUS = Work(7.2e6 / 10192, 0.0)  # Per outage. The lanes' arrays can stay in the cache.

@@ -13,6 +13,7 @@ CAUSES = ("work", "item", "core", "late")
 _WORK_METHOD, _SCREENING_METHOD = "worker.execute_work", "worker.screen_outages"
 _SHARD_GAP_SECONDS = 0.01  # A worker's next shard follows its reply sooner than the next screening does.
 _ROUND_PHASES = {
+    "REDUCEFEEDERS": "reduce",
     "START": "start",
     "RESTART": "start",
     "STEP": "steps",
