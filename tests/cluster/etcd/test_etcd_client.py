@@ -1,6 +1,8 @@
 import asyncio
 import socket
 from contextlib import aclosing, asynccontextmanager
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -9,6 +11,7 @@ from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.confirmations import ConfirmationPolicy
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, EtcdUnavailableError, Get, Put, get_prefix_end
 from testbed.cluster import find_etcd_leader, wait_until_async
+from tests.support.simulated_cluster import simulate
 
 pytestmark = pytest.mark.anyio
 
@@ -192,3 +195,26 @@ async def test_watch_whose_own_connection_is_silent_is_restarted(context, monkey
         await wait_until_async(lambda: stream_count)
         await etcd.transact([], [change])
         await read_until_values(watch, {item.key: item.value for item in (await etcd.get_prefix("silent/")).items})
+
+
+@simulate
+async def test_watch_is_compared_only_once_another_read_shows_a_new_revision():
+    etcd, revision, comparison_count = EtcdClient(list, None), 1, 0
+
+    async def send_read(comparisons, *_):
+        nonlocal comparison_count
+        comparison_count += bool(comparisons)
+        return SimpleNamespace(revision=revision, counts=[revision - 1], reads=[[]])
+
+    async def read_other_key(seconds):
+        for _ in range(seconds):
+            await etcd.get_range(Get("other"))
+            await asyncio.sleep(1)
+
+    with mock.patch.object(etcd._transactions, "send_read", send_read):
+        comparison = asyncio.create_task(etcd._wait_for_missed_change("silent/", {}))
+        await read_other_key(60)
+        assert (comparison_count, comparison.done()) == (1, False)
+        revision += 1
+        await read_other_key(5)
+        assert comparison.done()

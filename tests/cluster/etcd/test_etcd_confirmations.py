@@ -21,12 +21,14 @@ class MockMember:
     value: str = "current"
     has_leader: bool = True
     read_delay_seconds: float = 0.0  # For reads of ``key`` only.
+    round_trip_seconds: float = 0.0
     read_count: int = 0
     write_count: int = 0
     applied_value: str | None = None  # The answer to a serializable read, if the member lags.
 
     async def answer_request(self, request):
         body = await request.json()
+        await asyncio.sleep(self.round_trip_seconds)
         self.write_count += any("request_range" not in each for each in (*body["success"], *body.get("failure", ())))
         is_serializable = body["success"][0].get("request_range", {}).get("serializable")
         value = (is_serializable and self.applied_value) or self.value
@@ -168,3 +170,15 @@ async def test_only_reachable_member_serves_no_stale_record(etcd, members, monke
     set_has_leader(members[1:], False)
     with pytest.raises(EtcdUnavailableError):
         await read_value(etcd)
+
+
+async def test_distant_members_get_no_linearizable_read_while_they_are_unanimous(etcd, members):
+    for member in members:
+        member.round_trip_seconds, member.read_delay_seconds = 0.05, 3600.0
+
+    async def is_read_without_leader():
+        counts = [member.read_count for member in members]
+        assert (await etcd.get("key")).value == b"current"
+        return counts == [member.read_count for member in members] and etcd.endpoints.get_round_trip() >= 0.05
+
+    await wait_until_async(is_read_without_leader)

@@ -4,7 +4,7 @@ import asyncio
 import math
 import ssl
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
@@ -13,7 +13,7 @@ from functools import cached_property
 import aiohttp
 import msgspec
 
-from tdopf.cluster.config.schema import Address
+from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.etcd.admission import CONCURRENCY, RequestQueue, TrafficClass
 from tdopf.cluster.etcd.agreement import Responses
 from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, Json
@@ -31,6 +31,9 @@ _FIRST_RESEND_SECONDS = 1.0
 # Cancelling an HTTP/1.1 request closes its connection, and a TLS handshake costs etcd far more than a request. An
 # attempt whose answer is no longer needed therefore gets this long to finish.
 _ABANDONED_ATTEMPT_SECONDS = 2.0
+_ROUND_TRIP_SAMPLE_COUNT = 3
+_MAX_ROUND_TRIP_SECONDS = 0.1  # A longer one is a stall, which must not delay the next failover.
+_ROUND_TRIPS_PER_REQUEST = 5  # Of a distant follower: to it, and twice to its leader and from there to a majority.
 # A member without a leader then refuses a request at once instead of holding it.
 _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 # etcd logs a warning for each request that has both this header and a client certificate.
@@ -63,6 +66,8 @@ class EtcdEndpoints:
         self.response_times: dict[Address, float] = {}
         self.transaction_times: dict[Address, float] = {}  # The same, for transactions only.
         self.opened_connection_count = 0  # Increases before the first response of a restarted member.
+        # The times in which a majority answered the last calls of ``fetch_applied``, which need no other member.
+        self._round_trip_samples = deque([0.0], maxlen=_ROUND_TRIP_SAMPLE_COUNT)
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
@@ -86,6 +91,10 @@ class EtcdEndpoints:
             self._get_addresses(),
             key=lambda address: (self._ranks.get(address, len(self._ranks)), self._rank_address(address)),
         )
+
+    def get_round_trip(self) -> float:
+        """Return the seconds to a majority of the members and back; 0 until a read has been slow."""
+        return min(*self._round_trip_samples, _MAX_ROUND_TRIP_SECONDS)
 
     def prefer_member(self, address: Address) -> None:
         """Send requests to ``address`` first, until another member answers in its stead."""
@@ -153,6 +162,7 @@ class EtcdEndpoints:
         ``report_delay`` and ``count_missing`` are called periodically.
         """
         data, queue = msgspec.json.encode(body), request.queue
+        travel_seconds = _ROUND_TRIPS_PER_REQUEST * self.get_round_trip()
         responses: dict[Address, Json | EtcdError] = {}
         running: dict[asyncio.Future[Json], Address] = {}
         send_counts: Counter[Address] = Counter()
@@ -162,7 +172,7 @@ class EtcdEndpoints:
             while True:
                 now = time.monotonic()
                 if responses:
-                    report_time = min(report_time, now + _CONFIRMATION_DELAY_SECONDS)
+                    report_time = min(report_time, now + max(_CONFIRMATION_DELAY_SECONDS, travel_seconds))
                 if now >= report_time:
                     report_delay()
                     if not (missing_count := count_missing(responses)):
@@ -174,7 +184,7 @@ class EtcdEndpoints:
                     if member not in responses and resend_times.get(member, now) <= now and queue.has_capacity(member)
                 ]
                 if ready and (len(running) < missing_count or (now >= hedge_time and queue.take_hedge_token(now))):
-                    address, hedge_time = ready[0], now + request.hedge_delay
+                    address, hedge_time = ready[0], now + max(request.hedge_delay, travel_seconds)
                     resend_times[address] = now + _FIRST_RESEND_SECONDS * 2 ** list(running.values()).count(address)
                     send_counts[address] += 1
                     request.attempt_count += 1
@@ -207,7 +217,10 @@ class EtcdEndpoints:
         if len(addresses) < response_count:
             return {}
         attempts = [self._start_counted_attempt(each, request.path, data, request.queue, False) for each in addresses]
+        start_time = time.monotonic()
         try:
+            await gather_quorum(attempts, compute_majority(len(self._get_addresses())))
+            self._round_trip_samples.append(time.monotonic() - start_time)
             await gather_quorum(attempts, response_count)
             pairs = zip(addresses, attempts, strict=True)
             return {

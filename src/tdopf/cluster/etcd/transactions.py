@@ -1,7 +1,6 @@
 """Sends a transaction, and returns only a result that enough members confirm."""
 
 import logging
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import partial
@@ -33,7 +32,6 @@ READ_HEDGE_SECONDS = 0.1
 WRITE_HEDGE_SECONDS = 0.3
 # Within one site, a majority answers sooner. See journal/decisions/one-read-path.md.
 _DISTANT_READ_SECONDS = 0.03
-_MAJORITY_RETRY_SECONDS = 1.0  # A majority goes first this often, since only one member may be distant or slow.
 NO_OP_WRITE = Delete("etcd/absent")
 
 # Repeats a read on the host of the member at the address. None means that the member's own answer applies.
@@ -53,8 +51,7 @@ class TransactionSender:
         self._forward_read = forward_read
         self._endpoints = endpoints
         self._confirmations = confirmations
-        self._unanimous_read_seconds = 0.0  # Of the last ``_read_from_all``; 0 if it gave no answer.
-        self._majority_retry_time = 0.0
+        self._is_unanimous = False  # The last ``_read_from_all`` gave an answer.
         self.divergent_members: set[Address] = set()  # Each has answered a read differently from a majority.
 
     async def send_read(
@@ -73,11 +70,8 @@ class TransactionSender:
                 return await read_from_majority()
             read_from_all = partial(self._read_from_all, request, _select_gets(success))
             attempts, delay_seconds = [read_from_majority, read_from_all], _DISTANT_READ_SECONDS
-            if self._unanimous_read_seconds > _DISTANT_READ_SECONDS and time.monotonic() < self._majority_retry_time:
-                attempts, delay_seconds = attempts[::-1], min(2 * self._unanimous_read_seconds, WRITE_HEDGE_SECONDS)
-            else:
-                self._unanimous_read_seconds = 0.0
-                self._majority_retry_time = time.monotonic() + _MAJORITY_RETRY_SECONDS
+            if self._is_unanimous and (round_trip_seconds := self._endpoints.get_round_trip()) > _DISTANT_READ_SECONDS:
+                attempts, delay_seconds = attempts[::-1], 3 * round_trip_seconds
             try:
                 return await run_hedged(attempts, delay_seconds, (EtcdUnavailableError,))
             except AttemptsFailedError as error:
@@ -89,12 +83,13 @@ class TransactionSender:
         That answer is linearizable, because some member has applied each write that a client has seen. It takes one
         round trip, where a follower's linearizable answer takes three to five.
         """
-        start_time, seconds = time.monotonic(), 0.0
+        addresses, is_unanimous = self._endpoints.get_addresses(), False
         try:
-            result = await self._read_applied(request, gets, len(self._endpoints.get_addresses()))
-            seconds = time.monotonic() - start_time
+            result = await self._read_applied(request, gets, len(addresses))
+            is_unanimous = True
         finally:
-            self._unanimous_read_seconds = seconds
+            self._is_unanimous = is_unanimous
+        self._endpoints.prefer_members(addresses)  # A member of this site regains its rank after a failure.
         return result
 
     async def _read_applied(
