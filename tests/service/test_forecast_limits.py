@@ -60,7 +60,9 @@ def test_switches_and_a_measurement_apply_to_one_interval(cluster, client, tmp_p
     assert {node.partition(".")[0] for node in own_nodes ^ set(nodes.node)} == {"c", "d", "e", "lv"}
     assert [node.node for node in result.get_voltage_profile("f").nodes] == nodes.node.tolist()
     replay = replay_setpoints(tmp_path / "f.dss", result.export_opendss("f"))
-    assert replay.draw_mw == pytest.approx(result.get_feeder_setpoints("f").p_mw, abs=1e-5)
+    setpoints = result.get_feeder_setpoints("f")
+    assert replay.draw_mw == pytest.approx(setpoints.p_mw, abs=1e-5)
+    assert (setpoints.disconnected_mw, setpoints.load_scale) == (2, pytest.approx(0.9 / 0.75, rel=0.02))
 
     result.download_files(tmp_path / "result")
     (tmp_path / "table.csv").write_bytes(table)

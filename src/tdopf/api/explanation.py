@@ -4,8 +4,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from tdopf.api.contingencies import ModelName
 from tdopf.api.freshness import FreshnessFields
-from tdopf.api.types import BindingLimits, ModelName
+from tdopf.api.types import BindingLimits
 
 
 class BranchFlow(Struct, frozen=True):

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from tdopf.api.contingencies import Security, SecurityDetails
+from tdopf.api.contingencies import ModelName, Security, SecurityDetails
 from tdopf.api.freshness import FreshnessFields, StalenessFields
 from tdopf.model.case_status import CaseKind as CaseKind
 from tdopf.model.case_status import CaseStatus as CaseStatus
@@ -33,9 +33,6 @@ PositiveSeconds = Annotated[float, Meta(gt=0, le=1e10)]
 
 def detect_table_media_type(table: bytes) -> str:
     return PARQUET_MEDIA_TYPE if table.startswith(b"PAR1") else CSV_MEDIA_TYPE
-
-
-ModelName = Annotated[str | None, Meta(description="The name in the transmission model; null without one.")]
 
 
 class ErrorReply(Struct, frozen=True, tag="error"):
@@ -292,6 +289,8 @@ class FeederSetpoints(FreshnessFields, frozen=True):
     contribution: Annotated[
         Literal["merged", "excluded"] | None, Meta(description="Of the rows that were contributed for this feeder.")
     ] = None
+    disconnected_mw: Annotated[float, Meta(description="The load behind the forecast's open switches.")] = 0.0
+    load_scale: Annotated[float | None, Meta(description="The loads' factor from a measured head power.")] = None
 
     def format_etag(self) -> str:
         return format_setpoints_etag(self.case_id or "", self.stale_reason or None)

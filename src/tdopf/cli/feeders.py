@@ -130,6 +130,8 @@ def _print_setpoints(setpoints: "FeederSetpoints") -> None:
             "Draw": f"{setpoints.p_mw:.4f} MW, {setpoints.q_mvar:.4f} Mvar",
             "Shed load": setpoints.shedding_cause
             and f"{setpoints.shed_fraction:.2%} of every load, {setpoints.shed_mw:.4f} MW ({setpoints.shedding_cause})",
+            "Disconnected load": f"{setpoints.disconnected_mw:.4f} MW" if setpoints.disconnected_mw else None,
+            "Load scale": setpoints.load_scale and f"{setpoints.load_scale:.4f}, from the measured head power",
         }
     )
     if setpoints.ders:
