@@ -120,6 +120,8 @@ def _build_interval(horizon, exact, interval):
 
 def _release_battery(conditions, der):
     values = {"der_cost_per_mwh": 0.0, "der_cost_per_mw2h": 0.0, "der_p_min_kw": -1e7, "der_p_max_kw": 1e7}
+    if conditions.der_discharge_premium_per_mwh is not None:
+        values["der_discharge_premium_per_mwh"] = 0.0
     is_battery = np.arange(len(conditions.der_p_min_kw)) == der
     return replace(
         conditions, **{name: np.where(is_battery, value, getattr(conditions, name)) for name, value in values.items()}

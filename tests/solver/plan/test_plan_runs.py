@@ -38,14 +38,14 @@ def test_warm_start_gives_the_same_plan():
     previous = solve_plan(add_battery(create_horizon(create_network())))
     horizon = add_battery(create_horizon(create_network(), 1.01 * np.array(LOAD_SCALES)), stored_mwh=3.5)
     warm, cold = solve_plan(horizon, previous.warm_start), solve_plan(horizon)
-    assert [stage.rpartition(":")[0] for stage in warm.solve_path] == ["warm:converged"]
+    assert [stage.rpartition(":")[0] for stage in warm.solve_path] == ["plan_warm:converged"]
     assert warm.cost == pytest.approx(cold.cost, rel=2e-6)
 
 
 def test_warm_start_of_another_network_is_rejected():
     previous = solve_plan(create_one_bus_horizon([100] * 5, [20]))
     plan = solve_plan(create_horizon(create_network()), previous.warm_start)
-    assert [stage.rpartition(":")[0] for stage in plan.solve_path] == ["warm:rejected", "cold:converged"]
+    assert [stage.rpartition(":")[0] for stage in plan.solve_path] == ["plan_warm:rejected", "plan_cold:converged"]
 
 
 def test_later_surplus_is_a_failure_within_the_budget():
@@ -85,5 +85,5 @@ def test_generator_starts_ramping_for_an_outage_that_binds_later():
     np.testing.assert_allclose(plan.generator_p_mw[:, 1], needed_mw - np.array([40, 20, 0]), atol=0.5)
     assert plan.transfer.generator_p_min_mw[1] == pytest.approx(needed_mw - 40, abs=1.0)
     warm = solve_plan(horizon, plan.warm_start, security=tasks)
-    assert warm.solve_path[0].startswith("warm:converged")
+    assert warm.solve_path[0].startswith("plan_warm:converged")
     np.testing.assert_allclose(warm.generator_p_mw, plan.generator_p_mw, atol=0.5)

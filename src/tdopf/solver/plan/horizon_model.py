@@ -30,9 +30,12 @@ _SMALLEST_SIZE_MVA = 1e-4
 
 
 class HorizonModel:
-    """``has_windows`` keeps the buses' voltages within the windows of their feeders."""
+    """``has_windows`` keeps the buses' voltages within the windows of their feeders.
 
-    def __init__(self, horizon: Horizon, *, has_windows: bool) -> None:
+    With ``is_crossing``, no ramp between two intervals is larger than that from the binding one; see ``crossing.py``.
+    """
+
+    def __init__(self, horizon: Horizon, *, has_windows: bool, is_crossing: bool = False) -> None:
         self.horizon, self.feeders = horizon, ReducedFeeders(horizon)
         self.interval_count, self.base_mva = len(horizon.networks), horizon.networks[0].base_mva
         # A later shortage is the best reason to prepare, so a plan sheds load even if no result may.
@@ -53,7 +56,8 @@ class HorizonModel:
         self.generator_count = self.own_count + len(self.added_feeder)
 
         tables = [self._replace_battery_ranges(index) for index in range(self.interval_count)]
-        tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, horizon.duration_hours)
+        ramp_hours = horizon.duration_hours.clip(max=horizon.duration_hours[0] if is_crossing else np.inf)
+        tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, ramp_hours)
         self.batteries = resolve_energy_limits(self._limit_batteries(tables), horizon.duration_hours)
         self.islands = [self._build_island(index, table, has_windows) for index, table in enumerate(tables)]
 
@@ -63,6 +67,19 @@ class HorizonModel:
             return problem
         coupling = IntervalCoupling(chains, durations / durations.mean(), problem.bus_count)
         return problem.replace_formulation(problem.formulation, Constraints([*problem.constraints.families, coupling]))
+
+    def split_rows(self, values: FloatArray) -> FloatArray:
+        """Return [interval, row of an island's formulation] of ``values``, which has the joined formulation's rows.
+
+        In both, the DC lines' from ends follow the generators, and then their to ends.
+        """
+        own, ends = np.split(values, [self.interval_count * self.generator_count])
+        return np.hstack([own.reshape(self.interval_count, -1), *ends.reshape(2, self.interval_count, -1)])
+
+    def join_rows(self, values: FloatArray) -> FloatArray:
+        """Undo ``split_rows``."""
+        own, ends = np.hsplit(values, [self.generator_count])
+        return np.concatenate([own, *np.hsplit(ends, 2)], axis=None)
 
     def sum_own_outputs(self, p_mw: np.ndarray) -> np.ndarray:
         """Return [interval, generator] of the network's own, given ``p_mw`` [interval, row of an island]."""

@@ -15,7 +15,9 @@ _GAIN_RANGE = (0.85, 1.15)  # A ratio of a DER's price to its bus's that is outs
 _SMALLEST_PRICE_PER_MWH = 5.0  # At a smaller bus price, the secondary costs distort that ratio.
 _CURTAILMENT_MARGIN_PER_MWH = 1.0  # DERs that are curtailed at a bus price this far above their offer meet a limit.
 _LARGEST_LOAD_RATIO = 3.0  # Losses follow the load up to this multiple of the calibration's.
-_WINDOW_MARGIN_PU, _SMALLEST_WINDOW_PU = 0.005, 0.002  # A window is narrowed, but keeps this around the last voltage.
+# An edge of a window that is farther from the last voltage only limits a step, since the DERs can move it.
+_LARGEST_EDGE_DISTANCE_PU = 0.008
+_SMALLEST_EDGE_DISTANCE_PU = 0.001
 _TAP_REACH_PU_PER_HOUR = 0.3  # Regulators shift a window at this rate.
 _WINDOW_HOURS = 1.0  # Windows of the last solution say nothing about intervals that start later.
 
@@ -38,8 +40,7 @@ class ReducedFeeders:
         battery_mw = (self.battery_gain * calibration.battery_p_mw)[is_der]
         output_mw += _sum_by_feeder(batteries.feeder_index[is_der], battery_mw, count)
         loss_mva = calibration.boundary_mva + output_mw + 1j * calibration.der_q_mvar - calibration.load_mva
-        self._is_calibrated = np.isfinite(loss_mva)
-        loss_mva, load_mw = np.where(self._is_calibrated, loss_mva, 0), calibration.load_mva.real
+        loss_mva, load_mw = np.where(np.isfinite(loss_mva), loss_mva, 0), calibration.load_mva.real
         ratio = np.divide(totals.load_mva.real, load_mw, out=np.ones(self.in_service.shape), where=load_mw > 0)
         # The reactive part is mostly that of capacitors.
         loss_mva = loss_mva.real * ratio.clip(0, _LARGEST_LOAD_RATIO) + 1j * loss_mva.imag
@@ -67,16 +68,14 @@ class ReducedFeeders:
         hours = horizon.duration_hours[: interval + 1]
         if not has_windows or hours[:-1].sum() >= _WINDOW_HOURS:
             return buses
-        widening = _TAP_REACH_PU_PER_HOUR * (hours[0] + hours[:-1].sum()) * totals.has_regulator - _WINDOW_MARGIN_PU
-        voltage_pu = np.where(self._is_calibrated & self.in_service[interval], calibration.voltage_pu, np.nan)
-        voltage_pu = voltage_pu.clip(buses.voltage_min_pu[totals.bus_index], buses.voltage_max_pu[totals.bus_index])
-        lowest_pu, highest_pu, window_pu = (
-            buses.voltage_min_pu.copy(),
-            buses.voltage_max_pu.copy(),
-            calibration.window_pu,
-        )
-        np.fmax.at(lowest_pu, totals.bus_index, np.minimum(window_pu[0] - widening, voltage_pu - _SMALLEST_WINDOW_PU))
-        np.fmin.at(highest_pu, totals.bus_index, np.maximum(window_pu[1] + widening, voltage_pu + _SMALLEST_WINDOW_PU))
+        bus_index, (lowest_pu, highest_pu) = totals.bus_index, np.array([buses.voltage_min_pu, buses.voltage_max_pu])
+        voltage_pu = np.where(self.in_service[interval], calibration.voltage_pu, np.nan)
+        distance_pu = abs(calibration.window_pu - voltage_pu).clip(_SMALLEST_EDGE_DISTANCE_PU)
+        distance_pu[distance_pu > _LARGEST_EDGE_DISTANCE_PU] = np.inf
+        distance_pu += _TAP_REACH_PU_PER_HOUR * (hours[0] + hours[:-1].sum()) * totals.has_regulator
+        voltage_pu = voltage_pu.clip(lowest_pu[bus_index], highest_pu[bus_index])
+        np.fmax.at(lowest_pu, bus_index, voltage_pu - distance_pu[0])
+        np.fmin.at(highest_pu, bus_index, voltage_pu + distance_pu[1])
         return replace(buses, voltage_min_pu=lowest_pu, voltage_max_pu=highest_pu)
 
 

@@ -29,7 +29,7 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
         feeder_p_mw=model.compute_feeder_draws(p_mw).real,
         price_per_mwh=np.where(network.buses.in_service, solution.price_per_mwh, np.nan).reshape(count, -1),
         unserved_mw=_sum_shed_load(solution, count),
-        cost=float(durations @ compute_interval_costs(model, point)),
+        cost=compute_cost(model, point),
         transfer=build_transfer(model, compute_opportunity_costs(model, point), generator_p_mw, battery_p_mw),
         iteration_count=path.iteration_count,
         solve_path=tuple(map(str, path.entries)),
@@ -37,27 +37,22 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
     )
 
 
-def compute_interval_costs(model: HorizonModel, point: MasterPoint) -> FloatArray:
-    """Return the $/h of each island: of its offers, its reserve, its shed load and its reserve's shortfall."""
+def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
+    """Return the horizon's cost in $: of the offers, the reserve, the shed load and the reserve's shortfall."""
     network, formulation, generation = point.problem.network, point.formulation, point.iterate.generation
-    count, row_count = (
-        len(network.buses.number) // len(model.islands[0].buses.number),
-        len(network.generators.bus_index),
-    )
+    count, solution = model.interval_count, build_solution(point.problem, point.iterate, np.empty(0), np.empty(0))
     costs = formulation.epigraph_cost * np.nan_to_num(
         point.constraints.get_family(CurveSegments)[0].compute_epigraphs(generation), neginf=0.0
     )
     for axis, polynomial in enumerate((formulation.cost_polynomial, formulation.reactive_cost_polynomial)):
         costs += equations.evaluate_costs(polynomial, generation, axis)[0]
-    # The converters' rows are those of every island's from ends, and then of the to ends.
-    totals = costs[:row_count].reshape(count, -1).sum(axis=1) + costs[row_count:].reshape(2, count, -1).sum(axis=(0, 2))
-    solution = build_solution(point.problem, point.iterate, np.empty(0), np.empty(0))
+    totals: FloatArray = model.split_rows(costs).sum(axis=1)
     totals += model.shortage.lost_load_price_per_mwh * _sum_shed_load(solution, count)
     if (reserves := network.reserves) and (reserve_mw := solution.reserve_mw) is not None:
         shortfall_mw = (reserves.requirement_mw - reserves.is_member @ reserve_mw).clip(0)
         totals += (reserves.cost_per_mwh * reserve_mw).reshape(count, -1).sum(axis=1)
         totals += (reserves.shortfall_price_per_mwh or 0.0) * shortfall_mw.reshape(count, -1).sum(axis=1)
-    return totals
+    return float(model.horizon.duration_hours @ totals)
 
 
 def _sum_shed_load(solution: TransmissionSolution, count: int) -> FloatArray:

@@ -1,0 +1,118 @@
+"""The search for a distant minimum that the dispatch must start moving to; see journal/plan-night-crossing.md.
+
+At light load, flows absorb a region's reactive surplus in either direction. The importing minimum can become
+infeasible, and the dispatches between it and the exporting one do so earlier. Between two long intervals a plan would
+step over those, and so postpone the crossing in every case. While it *crosses*, every ramp is that of one short step.
+"""
+
+import math
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
+from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
+from tdopf.solver.master.loop import Observer, follow_central_path
+from tdopf.solver.master.path import SolvePath
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.transmission.problem import MasterProblem
+
+_NEAR_HOURS = 1.0  # A crossing takes less, so an interval that starts later is no reason to begin one.
+# The dispatches between two minima are infeasible soon after the distant one has become the cheaper. So a crossing
+# begins if it would be this long after the searched interval, or after this multiple of that interval's offset.
+_TREND_HOURS, _LARGEST_TREND_RATIO = 1.0, 3.0
+_SURPLUS_PRICE_RATIO = 2.0  # Of the reference price. A price of P or Q below minus this starts a search.
+_SMALLEST_GAIN = 1e-3  # Of an interval's cost.
+_ITERATION_LIMIT = 40  # Of each run of one interval.
+_LARGEST_STEP_COUNT = 12
+
+
+class Target(NamedTuple):
+    interval: int
+    p_pu: FloatArray  # Per row of an island's formulation.
+
+
+def count_near_intervals(duration_hours: FloatArray) -> int:
+    """Return how many intervals are *near*, which is at least two."""
+    return max(int(np.count_nonzero(duration_hours.cumsum() - duration_hours < _NEAR_HOURS - 1e-9)), 2)
+
+
+def list_surplus_intervals(prices: FloatArray, near_count: int, options: SolverOptions) -> list[int]:
+    """Return the near advisory interval with the most negative of ``prices``, and the first later one, if extreme.
+
+    ``prices`` are [interval, price], of a cost weight of 1. Congestion makes some negative, but others more positive.
+    """
+    level = -prices.min(axis=1)
+    level[level < np.maximum(prices.max(axis=1), _SURPLUS_PRICE_RATIO * options.reference_price)] = 0.0
+    near, far = level[1:near_count], level[near_count:]
+    return [1 + int(near.argmax())] * bool(near.any()) + (near_count + np.flatnonzero(far)[:1]).tolist()
+
+
+def search_target(
+    model: HorizonModel,
+    interval: int,
+    planned_pu: FloatArray | None,
+    options: SolverOptions,
+    observe: Observer | None,
+    path: SolvePath,
+) -> Target | None:
+    """Return the minimum of ``interval`` alone from a cold start, unless the one near ``planned_pu`` stays cheaper.
+
+    For a near interval, both costs are extrapolated by their prices along the horizon's trend of the load.
+    """
+    options = replace(options, iteration_limit=_ITERATION_LIMIT, restoration_limit=0)
+    problem, durations = MasterProblem(model.islands[interval], options), model.horizon.duration_hours
+    iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), path)
+    first, own = model.islands[0].buses, model.islands[interval].buses
+    load_change = np.column_stack([own.load_mw - first.load_mw, own.load_mvar - first.load_mvar]) / model.base_mva
+    load_change *= (interval < count_near_intervals(durations)) * min(
+        _TREND_HOURS / durations[:interval].sum(), _LARGEST_TREND_RATIO
+    )
+
+    def find_minimum(barrier: float, dispatch: FloatArray | None) -> float:
+        with suppress(ConvergenceError):
+            iterate.start(barrier, None, ObjectiveWeights(options.extreme_cost_weight), (), dispatch)
+            follow_central_path(iterate, options, observe, InfeasibilityMonitor(options))
+            return iterate.compute_objective() + float((iterate.master.y * load_change).sum()) / iterate.cost_scale
+        return math.inf
+
+    if math.isinf(cost := find_minimum(options.cold_barrier, None)):
+        return None
+    target = Target(interval, iterate.master.generation[:, 0].copy())
+    if planned_pu is None:
+        return target
+    if count_steps(model, target.p_pu, planned_pu) <= 1:
+        return None
+    is_cheaper = cost + _SMALLEST_GAIN * abs(cost) < find_minimum(options.local_search_barrier, planned_pu)
+    return target if is_cheaper else None
+
+
+def count_steps(model: HorizonModel, first_pu: FloatArray, second_pu: FloatArray) -> int:
+    """Return the binding intervals that the slowest generator needs between two dispatches of an island."""
+    horizon, distance_mw = model.horizon, model.base_mva * abs(first_pu - second_pu)[: model.own_count]
+    step_mw = horizon.duration_hours[0] * horizon.ramp_mw_per_hour
+    steps = np.divide(distance_mw, step_mw, out=np.zeros(len(step_mw)), where=step_mw > 0)
+    return min(math.ceil(steps.max(initial=0.0)), _LARGEST_STEP_COUNT)
+
+
+def has_crossed(model: HorizonModel, start_pu: FloatArray, end_pu: FloatArray, target: Target) -> bool:
+    """Return whether the generators with ramp limits have moved from ``start_pu`` most of the way to ``target``."""
+    rows = np.flatnonzero(np.isfinite(model.horizon.ramp_mw_per_hour))
+    return bool(abs(end_pu - target.p_pu)[rows].sum() < abs(end_pu - start_pu)[rows].sum())
+
+
+def build_fastest_ramp(model: HorizonModel, target: Target) -> FloatArray:
+    """Return the P [interval, row of an island] in per unit that approach ``target`` as fast as ``model`` allows."""
+    p_pu, own = np.tile(target.p_pu, (model.interval_count, 1)), slice(model.own_count)
+    first = model.islands[0].generators
+    p_pu[0, own] = p_pu[0, own].clip(first.p_min_mw[own] / model.base_mva, first.p_max_mw[own] / model.base_mva)
+    for index, reach_pu in enumerate(model.reach_mw / model.base_mva):
+        p_pu[index + 1, own] = p_pu[index + 1, own].clip(p_pu[index, own] - reach_pu, p_pu[index, own] + reach_pu)
+    return p_pu
