@@ -8,14 +8,13 @@ from tdopf.cluster.catalog import reimports
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import GridId, GridRecord, ModelVersion
 from tdopf.cluster.config.schema import Role
-from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.inputs.loader import InputLoader
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.upgrade import confirm_upgrade
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
-from tdopf.cluster.transport.tasks import BackgroundTasks, cancel_tasks
+from tdopf.cluster.transport.tasks import BackgroundTasks, cancel_tasks, run_until_first_completes
 from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.model.errors import InputError
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError, describe_error
@@ -78,10 +77,8 @@ async def is_build_uniform(context: ClusterContext) -> bool:
 async def _run_under_claim(gateway: Gateway, grid: GridRecord, manifest: ModelManifest, lock: asyncio.Lock) -> None:
     """Return if another gateway has the claim, or once the model is replaced or the claim is lost."""
     etcd = gateway.context.etcd
-    lease = await etcd.grant_lease(_LEASE_SECONDS)
-    tasks = [asyncio.create_task(etcd.hold_lease(lease, _LEASE_SECONDS))]
 
-    async def retry_until_replaced() -> None:
+    async def retry_until_replaced(lease: int) -> None:
         while True:
             try:
                 async with lock:
@@ -93,14 +90,9 @@ async def _run_under_claim(gateway: Gateway, grid: GridRecord, manifest: ModelMa
             await reimports.report_problem(etcd, grid, lease, reply.error)
             await asyncio.sleep(_FAILURE_RETRY_SECONDS if reply.status_code == 503 else _REFUSAL_RETRY_SECONDS)
 
-    try:
+    async with etcd.open_lease(_LEASE_SECONDS) as lease:
         if await reimports.claim_reimport(etcd, grid, lease):
-            tasks.append(asyncio.create_task(retry_until_replaced()))
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        await cancel_tasks(tasks)
-        with suppress(EtcdError):  # The lease expires by itself.
-            await etcd.revoke_lease(lease)
+            await run_until_first_completes(retry_until_replaced(lease), etcd.hold_lease(lease, _LEASE_SECONDS))
 
 
 async def _import_stored_bundle(gateway: Gateway, grid: GridRecord, manifest: ModelManifest) -> ModelVersion:

@@ -16,7 +16,7 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_RANGE, ClockSta
 async def test_coordinator_takes_no_work_until_its_time_is_confirmed(solves_studies):
     services, confirm_state = MagicMock(), AsyncMock(side_effect=[EtcdUnavailableError, None])
     services.catalog.watched_grids = {"grid": None}
-    services.etcd.transact = services.etcd.grant_lease = AsyncMock(side_effect=InterruptedError)
+    services.etcd.transact.side_effect = services.etcd.open_lease.side_effect = InterruptedError
     with (
         patch.multiple(CLUSTER_CLOCK, state=ClockState(0.0, UNBOUNDED_RANGE, False), confirm_state=confirm_state),
         patch.object(campaign.Campaign, "_wait_for_vacancy", return_value=None),

@@ -14,7 +14,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.collection import process
 from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, read_collection_status
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put
+from tdopf.cluster.etcd.messages import Compare, Get, Put
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.runtime.process import kill_if_paused
@@ -66,8 +66,7 @@ async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, 
     # A storage node deletes nothing during the first grace period after its start.
     if await context.blobs.measure_uptime() < grace_seconds:
         return
-    lease = await etcd.grant_lease(_LEASE_SECONDS)
-    try:
+    async with etcd.open_lease(_LEASE_SECONDS, revocation_timeout=1.0) as lease:
         claim, read = Put(keys.COLLECTOR, context.node.name.encode(), lease), Get(keys.COLLECTOR)
         holder = (await etcd.transact([Compare.create_revision(keys.COLLECTOR, 0)], [claim, read], [read])).reads[0][0]
         if holder.lease == lease and await read_collection_status(etcd) == status:
@@ -76,9 +75,6 @@ async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, 
                 _collect_and_report(context, grace_seconds, report, policy_digest, fence),
                 etcd.hold_lease(lease, _LEASE_SECONDS),
             )
-    finally:
-        with suppress(EtcdError):  # The lease expires by itself.
-            await etcd.revoke_lease(lease, timeout=1.0)
 
 
 async def _collect_and_report(

@@ -24,7 +24,7 @@ from tdopf.cluster.runtime.slow_hosts import (
     update_votes,
 )
 from tdopf.cluster.transport.method import Method, RpcError
-from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.cluster.transport.tasks import cancel_tasks, wait_for_event
 
 IDLE_INTERVAL_SECONDS = 5.0
 _URGENT_INTERVAL_SECONDS = 0.5
@@ -127,9 +127,7 @@ class HostObserver:
             self._votes = update_votes(self._votes, votes, end_time)
             (self._has_votes.set if self._votes else self._has_votes.clear)()
             while (remaining_seconds := end_time + self._get_interval(host) - self._loop.time()) > 0:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(remaining_seconds):
-                        await self._is_hurried.wait()
+                await wait_for_event(self._is_hurried, remaining_seconds)
 
     def _wake_probes(self) -> None:
         self._is_hurried.set()

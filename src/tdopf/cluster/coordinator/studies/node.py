@@ -85,14 +85,10 @@ class StudyCoordinator:
     async def _solve_under_new_lease(self) -> None:
         """The revocation also ends a claim whose creation or release had an unknown outcome."""
         await CLUSTER_CLOCK.confirm_initial_time()
-        lease = await self._etcd.grant_lease(_LEASE_SECONDS)
-        try:
+        async with self._etcd.open_lease(_LEASE_SECONDS, revocation_timeout=1.0) as lease:
             await run_until_first_completes(
                 self._solve_studies(lease), self._services.hold_lease(lease, _LEASE_SECONDS)
             )
-        finally:
-            with suppress(EtcdError):
-                await self._etcd.revoke_lease(lease, timeout=1.0)
 
     async def _solve_studies(self, lease: int) -> None:
         delay_seconds = 0.0
