@@ -251,3 +251,25 @@ def test_vote_keeps_an_infinite_setting(directory):
     request = VoteRequest(config, 1, proposal, accepts_data_loss=True)
     assert asyncio.run(ConfigVoter(ClusterContext(directory)).cast_vote(request)).is_granted
     assert read_vote(directory).accepted == proposal
+
+
+def list_hosts_with_both_roles(config):
+    return sorted(
+        {node.host for node in config.get_nodes(Role.COORDINATOR)}
+        & {node.host for node in config.get_nodes(Role.WORKER)}
+    )
+
+
+def test_one_coordinator_follows_the_workers_if_the_others_have_dedicated_hosts():
+    config = dedicated = plan_hosts("abc", workers_per_host=0)
+    for name in "de":
+        config = layout.add_host(config, layout.parse_host(f"{name}={name}.example"), 2)
+        assert list_hosts_with_both_roles(config) == ["d"]
+    config = layout.remove_host(config, "d")
+    assert list_hosts_with_both_roles(config) == ["e"]
+    assert layout.remove_host(config, "e") == dedicated
+
+
+def test_added_host_gets_no_coordinator_if_one_already_has_workers():
+    config = layout.add_host(plan_hosts(), layout.parse_host("e"), 2)
+    assert {node.role for node in config.get_host_nodes("e")} == {Role.WORKER}

@@ -10,9 +10,10 @@ import pytest
 
 import tdopf
 from tdopf.client import Client
+from tdopf.cluster.supervisor.operations import add_host
 from tdopf.cluster.transport.versions import BUILD_ID
 from testbed.cluster import wait_until
-from testbed.deployment import start_deployment
+from testbed.deployment import create_loopback_host, start_deployment
 from testbed.service import publish_forecast, write_grid
 from testbed.solving_cluster import get_leader
 
@@ -64,3 +65,21 @@ def test_every_forecast_is_published_while_hosts_are_upgraded_in_turn(tmp_path, 
     objectives = [result.summary.objective for result in results]
     assert objectives == pytest.approx([objectives[0]] * 7, rel=1e-4)
     assert not results[4].summary.warm_started and results[5].summary.warm_started
+
+
+def test_forecast_is_published_after_the_hosts_without_workers_are_upgraded_first(tmp_path, request):
+    with start_deployment(tmp_path, "abc", workers_per_host=0) as cluster:
+        cluster.run(lambda context: add_host(context, create_loopback_host("d"), 1))
+        cluster.start_host("d")
+        cluster.wait_until_ready(timeout=600)
+        next_version = request.getfixturevalue("next_version")
+        ca_file = cluster.directory.authority_certificate_path
+        with Client(cluster.urls, cluster.tokens.admin, ca_file=ca_file, timeout=60) as client:
+            client.add_grid(write_grid(tmp_path / "grid", "grid"))
+            for host in "bc":  # Those of the initial coordinators.
+                cluster.get_host(host).stop()
+                with mock.patch.dict(os.environ, PYTHONPATH=str(next_version)):
+                    cluster.start_host(host)
+                cluster.wait_until_ready(timeout=600)
+            publish_forecast(client, "grid", 0, FORECAST)
+        assert cluster.config.get_node(get_leader(cluster, "grid")).host == "d"

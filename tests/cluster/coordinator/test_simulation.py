@@ -128,7 +128,7 @@ async def test_worker_that_restarts_with_another_build_during_a_solve_is_left_ou
     assert (health.unreachable_workers, health.replicated_feeder_count) == (("worker-0",), 24)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a coordinator solves only on workers of its own build")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="in an earlier layout, no coordinator may have workers")
 @simulate
 async def test_case_is_solved_when_every_coordinator_is_upgraded_before_any_worker():
     cluster, leader, _ = await start_warm_cluster()

@@ -138,6 +138,18 @@ def assign_relays(
     return config
 
 
+def assign_worker_coordinator(config: ClusterConfig, is_port_free: PortFilter = accept_any_port) -> ClusterConfig:
+    """Add a coordinator to a host with workers, if none has one.
+
+    A coordinator solves only on workers of its own build. This one has some in any order of a rolling upgrade.
+    """
+    workers = [worker for worker in config.get_nodes(Role.WORKER) if not worker.draining]
+    host_names = {coordinator.host for coordinator in config.get_nodes(Role.COORDINATOR)}
+    if not (workers and host_names) or any(worker.host in host_names for worker in workers):
+        return config
+    return add_nodes(config, Role.COORDINATOR, workers[0].host, [workers[0].failure_domain], is_port_free)
+
+
 def plan_deployment(
     hosts: Sequence[HostConfig],
     workers_per_host: int,
@@ -174,7 +186,8 @@ def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> Clus
     if len(config.hosts) == 1:  # Its simulated failure domains would keep a feeder's standby on the same machine.
         nodes = [node for node in config.nodes if node.role is not Role.RELAY]
         config = replace_nodes(config, [replace(node, failure_domain=node.host) for node in nodes])
-    return assign_relays(scale_workers(replace(config, hosts=(*config.hosts, host)), host.name, worker_count))
+    config = scale_workers(replace(config, hosts=(*config.hosts, host)), host.name, worker_count)
+    return assign_worker_coordinator(assign_relays(config))
 
 
 def add_storage_group(
@@ -208,10 +221,19 @@ def add_storage_group(
 
 def remove_host(config: ClusterConfig, host_name: str) -> ClusterConfig:
     host, nodes = config.get_host(host_name), config.get_host_nodes(host_name)
-    if names := [node.name for node in nodes if node.role not in (Role.WORKER, Role.RELAY)]:
+    if names := list_essential_nodes(config, host_name):
         raise InputError(f"host {host_name} still runs {', '.join(names)}: move each with `cluster move-node` first")
     config = remove_nodes(config, {node.name for node in nodes})
-    return replace(config, hosts=tuple(other for other in config.hosts if other != host))
+    return assign_worker_coordinator(replace(config, hosts=tuple(other for other in config.hosts if other != host)))
+
+
+def list_essential_nodes(config: ClusterConfig, host_name: str) -> list[str]:
+    """Return the host's nodes, without its workers, its relay, and a coordinator beyond the usual count."""
+    other_count = sum(node.host != host_name for node in config.get_nodes(Role.COORDINATOR))
+    optional_roles = {Role.WORKER, Role.RELAY}
+    if other_count >= compute_majority(len(config.get_nodes(Role.ETCD))):
+        optional_roles.add(Role.COORDINATOR)
+    return [node.name for node in config.get_host_nodes(host_name) if node.role not in optional_roles]
 
 
 def set_hostname(config: ClusterConfig, host_name: str, hostname: str) -> ClusterConfig:

@@ -141,6 +141,13 @@ class Membership:
     def get_relay(self, worker: str) -> str | None:
         return self.reachable_relays.get(self._members[worker].node.failure_domain)
 
+    def should_yield_to_dedicated_host(self) -> bool:
+        """Return whether this host has workers, and that of a live coordinator has none."""
+        worker_hosts = {worker.host for worker in self.workers.values()}
+        nodes = [node for node in self.list_live_nodes() if node.role is Role.COORDINATOR]
+        hosts = {node.host for node in nodes if not self.is_node_silent(node.name)}
+        return self._host_name in worker_hosts and not hosts <= worker_hosts
+
     def get_own_site(self) -> str:
         return self.config.get_host_site(self._host_name)
 

@@ -281,7 +281,7 @@ async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Se
     def scale_workers(config: ClusterConfig) -> ClusterConfig:
         for host in hosts:
             config = layout.scale_workers(config, host.name, worker_count, is_port_free=port_filter)
-        return layout.assign_relays(config, is_port_free=port_filter)
+        return layout.assign_worker_coordinator(layout.assign_relays(config, is_port_free=port_filter), port_filter)
 
     # A host that is down would never start its new workers.
     await asyncio.gather(
@@ -312,7 +312,7 @@ async def _is_unprovisioned(context: ClusterContext, host: HostConfig) -> bool:
     """Return whether ``host`` is in the state that an interrupted ``add_host`` leaves: listed, without a directory."""
     return (
         host in context.config.hosts
-        and all(node.role in (Role.WORKER, Role.RELAY) for node in context.config.get_host_nodes(host.name))
+        and not layout.list_essential_nodes(context.config, host.name)
         and not get_host_directory(context.directory, host.name).has_adopted_config()
         and not await context.rpc.gather_replies([host.address], GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS)
     )
