@@ -45,6 +45,7 @@ from tdopf.formats.codec import decode_value
 from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
 from tdopf.results import lifecycle
+from tdopf.results.feeder_case import FeederCase
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 from tdopf.solver.protocol import Reply
@@ -132,7 +133,7 @@ def replace_numerics(monkeypatch):
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
     monkeypatch.setattr(lifecycle, "Formulation", lambda *_: None)
     monkeypatch.setattr(lifecycle.CompiledFeeder, "estimate_case_bytes", lambda _: 1)
-    monkeypatch.setattr(lifecycle, "apply_overrides", lambda *_: None)
+    monkeypatch.setattr(lifecycle, "prepare_switched_feeder", lambda feeder, *_: FeederCase(feeder, None))
     monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda self, *_: (self.solver.get_solution(), b"part"))
 
 
