@@ -4,6 +4,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.plan import Plan
+from tdopf.model.reserves import compute_shortfalls
 from tdopf.model.solution import TransmissionSolution
 from tdopf.solver.master.path import SolvePath
 from tdopf.solver.plan.horizon_model import HorizonModel
@@ -49,7 +50,7 @@ def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
     totals: FloatArray = model.split_rows(costs).sum(axis=1)
     totals += model.shortage.lost_load_price_per_mwh * _sum_shed_load(solution, count)
     if (reserves := network.reserves) and (reserve_mw := solution.reserve_mw) is not None:
-        shortfall_mw = (reserves.requirement_mw - reserves.is_member @ reserve_mw).clip(0)
+        shortfall_mw = compute_shortfalls(reserves, reserve_mw, point.problem.options.primal_tolerance * model.base_mva)
         totals += (reserves.cost_per_mwh * reserve_mw).reshape(count, -1).sum(axis=1)
         totals += (reserves.shortfall_price_per_mwh or 0.0) * shortfall_mw.reshape(count, -1).sum(axis=1)
     return float(model.horizon.duration_hours @ totals)
