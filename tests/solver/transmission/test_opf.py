@@ -81,7 +81,7 @@ def diagnose_network(network):
 @pytest.mark.parametrize(
     ("limit", "expected"),
     [
-        ({"rating_mva": 10}, "MVA above the rating of 10 MVA"),
+        ({"rating_mva": 10}, "would have to be above the rating of 10 MVA"),
         ({"angle_max_deg": 0.1}, "degrees above the maximum of 0.1 degrees"),
         ({"angle_min_deg": 5}, "degrees below the minimum of 5 degrees"),
     ],

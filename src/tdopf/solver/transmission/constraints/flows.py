@@ -29,6 +29,7 @@ from tdopf.solver.transmission.equations import (
 from tdopf.solver.transmission.formulation import UnsignedArray
 
 # The rows' terminals and weights, each terminal's bus, self admittance and ``mutual``, x, and ``is_current``.
+_SMALLEST_STATED_EXCESS = 0.01  # Of a rating.
 _Inputs = tuple[UnsignedArray, FloatArray, UnsignedArray, ComplexArray, ComplexArray, FloatArray, bool]
 
 
@@ -98,9 +99,11 @@ class FlowLimits(SoftFamily):
         bound = self.limit_mva[row] * self._get_power_per_flow(state)[row]
         excess_mva = excess / (np.sqrt(1 + excess) + 1) * bound
         name = "emergency " * self.is_emergency + ("current limit" if self.is_current else "rating")
+        # The search shifts most of an overload to the buses' imbalances, so a small excess is not its size.
+        amount = f"is {excess_mva:.4g} MVA" if excess_mva > _SMALLEST_STATED_EXCESS * bound else "would have to be"
         description = (
-            f"{describe_branch(network, branch)}: flow at the {('from', 'to')[end]} end is "
-            f"{excess_mva:.4g} MVA above the {name} of {bound:g} MVA"
+            f"{describe_branch(network, branch)}: flow at the {('from', 'to')[end]} end {amount} "
+            f"above the {name} of {bound:g} MVA"
         )
         return Violation(description, f"branch.{branch + 1}", "apparent_power_max", bound + excess_mva, bound, "MVA")
 
