@@ -19,6 +19,7 @@ from tests.support.two_bus_grid import parse_rows, read_column, read_summary, re
 
 HEADER = "offset_minutes,element,p_mw,cost_per_mwh\n"
 PEAK = f"{HEADER}5,bus.2,260\n"  # gen.3 must deliver 60 MW, and ramps by 20 MW.
+EMERGENCY_LIMITS = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.5}
 BATTERY = (
     "New Storage.unit bus1=a kv=12.47 kwrated=120 kva=150 kwhrated=40 kwhstored=14 %reserve=10 %idlingkw=0 "
     "%effcharge=90 %effdischarge=100"
@@ -70,6 +71,23 @@ def test_battery_keeps_its_energy_for_the_higher_price_in_every_forecast(tmp_pat
     assert read_plan(results[0], "storage.unit") == pytest.approx([0, 0.12], abs=1e-3)
     assert read_plan(results[0], "storage.unit", "stored_kwh") == pytest.approx([14, 14], abs=0.1)
     assert read_column(solve_rows(grid, f"{header},gen.*,95"), "ders", "p_kw") == pytest.approx([120], abs=0.1)
+
+
+@pytest.mark.parametrize("settings", [{}, {"emergency_limits": EMERGENCY_LIMITS}], ids=["hard limits", "priced limits"])
+@pytest.mark.parametrize("later_row", ["load.b,1.25", "line.main,,0.8"], ids=["load", "derating"])
+def test_battery_keeps_its_energy_for_a_later_overload_in_its_feeder(tmp_path, settings, later_row):
+    commands = (
+        f"{BATTERY}\nEdit Load.a kw=1 kvar=0\nNew Load.b bus1=a kv=12.47 kw=800 kvar=0\nEdit Line.main normamps=43"
+    )
+    grid = read_grid(tmp_path, commands, **settings)
+    # The price falls, so the battery would sell all its energy now.
+    header = "offset_minutes,feeder,element,scale,rating_scale,cost_per_mwh\n"
+    table = f"{header},,gen.*,,,100\n5,,gen.*,,,90\n"
+    with LocalSolver(grid, process_count=1) as solver:
+        files = solver.solve_forecast(parse_rows(grid, f"{table}5,f,{later_row}"), forecast_time=format_interval(0))
+        later = solver.solve_forecast(parse_rows(grid, f"{header},f,{later_row}"), forecast_time=format_interval(1))
+    assert read_column(solve_rows(grid, table), "ders", "p_kw") == pytest.approx([120], abs=1)
+    assert read_column(files, "ders", "p_kw")[0] < 100 and not read_summary(later)["degraded"]
 
 
 @pytest.mark.parametrize(

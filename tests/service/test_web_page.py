@@ -293,6 +293,15 @@ def test_security_shows_its_status_its_costs_and_the_binding_outages(cluster, cl
     expect(page.locator("#latest-state")).to_have_text("N-1 unresolved")
 
 
+def test_plan_is_shown_as_advisory(cluster, client, grid, page):
+    publish_forecast(client, grid, 0, b"offset_minutes,element,scale\n5,bus.*,1.1\n20,bus.*,1.2\n")
+    open_dashboard(page, cluster, grid)
+    expect(page.locator("#latest-note")).to_contain_text("Look-ahead 35 min")
+    expect(page.locator("#tables caption")).to_contain_text("Advisory, and not verified")
+    expect(page.locator("#tables th").nth(2)).to_have_text("Generation, MW")
+    expect(page.locator("#tables tbody td:first-child")).to_have_text(["0", "5", "20"])
+
+
 def test_shed_load_is_shown_until_the_shortage_ends(cluster, client, page, tmp_path):
     client.add_grid(write_grid(tmp_path, "short", shortage={"branch_overload_price_per_mvah": 5000}))
     client.update_policy("short", screens_contingencies=True)

@@ -11,6 +11,7 @@ from tdopf.cpu import count_cores
 from tdopf.formats.forecast.initial_state import resolve_initial_state
 from tdopf.local.pool import LocalPool, ProcessLostError
 from tdopf.local.screening import LocalScreeningPool
+from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, OverrideTable, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
@@ -100,8 +101,8 @@ class _Executor:
     def is_interruption(self, error: Exception) -> bool:
         return isinstance(error, ProcessLostError)
 
-    async def reduce_feeders(self, overrides: OverrideTable) -> list[ReducedFeeder]:
-        return self._solver.call_shards("reduce_feeders", overrides)
+    async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
+        return self._solver.call_shards("reduce_feeders", list(zip(overrides, bus_voltage_pu.tolist(), strict=True)))
 
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
         return self._solve_case(case.attach_screening_pool(self.screening_pool), None, observe_path)[0]

@@ -15,6 +15,7 @@ from testbed.patching import activate_switch, patch_nodes
 from testbed.service import format_interval, open_http, run_tdopf, write_grid
 from testbed.solving_cluster import get_leader, wait_until_replicated
 from tests.support.plan_faults import FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE, install_plan_faults
+from tests.support.two_bus_grid import read_two_bus_grid
 
 # gen.2 offers less later, but has to ramp toward that now.
 TABLE = """offset_minutes,element,cost_per_mwh,measured_p_mw,scale
@@ -123,3 +124,13 @@ def test_new_leader_repeats_the_plan_of_a_killed_one(cluster, client, grid, swit
     result = wait_for_result(client, case)
     assert result.summary.look_ahead_minutes == 25 and get_output_mw(result) == pytest.approx(50, abs=0.01)
     assert result.info.counters["epoch"] > first.info.counters["epoch"]
+
+
+def test_unit_starts_to_ramp_for_an_outage_that_binds_later(client, tmp_path):
+    security, ramps = {"outages": ["branch.*"], "rating": "A"}, {"generator_ramps": "element,ramp_mw\ngen.3,20"}
+    read_two_bus_grid(tmp_path, "mpc.branch(:, 6) = 160;", ramps, name="secure", security=security)
+    client.add_grid(tmp_path)
+    # After the outage of either line, gen.3 must supply what exceeds 160 MVA.
+    result = wait_for_result(client, submit_table(client, "secure", 0, "offset_minutes,element,p_mw\n5,bus.2,200"))
+    assert result.summary.security == "secure" and result.summary.look_ahead_minutes == 10
+    assert result.read_table("generators").p_mw[2] == pytest.approx(20, abs=1)

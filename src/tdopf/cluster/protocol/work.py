@@ -75,7 +75,7 @@ class DescribeViolations(Struct, frozen=True, tag=True):
 
 
 class ReduceFeeders(Struct, frozen=True, tag=True):
-    """Return each feeder's totals for a plan. The attempt's overrides have the advisory intervals."""
+    """Return each feeder's totals for a plan, at its row's bus voltage. The overrides have the advisory intervals."""
 
 
 class Finalize(Struct, frozen=True, tag=True):

@@ -322,8 +322,8 @@ def _execute_exchange(round_number: int, command: FeederCommand, state: _FeederS
     return state.reply if is_repeated else state.execute_command(round_number, command, row)
 
 
-def _reduce_feeder(state: _FeederState, _row: FloatArray) -> ReducedFeeder:
-    return state.feeder.reduce_horizon(state.overrides)
+def _reduce_feeder(state: _FeederState, row: FloatArray) -> ReducedFeeder:
+    return state.feeder.reduce_horizon(state.overrides, float(row[0]))
 
 
 def _describe_violations(state: _FeederState, _row: FloatArray) -> ViolatedLimits:

@@ -19,6 +19,7 @@ import pyarrow as pa
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
 from tdopf.formats.forecast.plan_rows import build_plan_rows
+from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast, OverrideTable, join_advisory_overrides
 from tdopf.model.plan import Horizon, Plan, PlanFailure
@@ -80,7 +81,7 @@ class CaseExecutor(Protocol):
     def is_interruption(self, error: Exception) -> bool:
         """Return whether ``error`` says nothing about the case, which will be started again."""
 
-    async def reduce_feeders(self, overrides: OverrideTable) -> Sequence[ReducedFeeder]: ...
+    async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> Sequence[ReducedFeeder]: ...
 
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
         """Solve ``case``, and leave no trace of it."""
@@ -144,12 +145,8 @@ class _Planner:
 
     async def solve_with_plan(self) -> SolvedCase:
         executor, case = self._executor, self._case
-        exact = self._previous.exact_feeders
         executor.start_planning()
-        if case.header.feeder_names:
-            self._reduced = await executor.reduce_feeders(join_advisory_overrides(case.forecast))
-        if exact is None or exact.model_digest != case.identity.model_digest:
-            exact = await self._calibrate_feeders()
+        exact = await self._reduce_feeders() if case.header.feeder_names else None
         horizon, plan = await executor.compute(partial(self._solve_plan, exact))
         self._warm_start = plan.warm_start
         try:
@@ -179,13 +176,21 @@ class _Planner:
         header, digest = self._case.header, self._case.identity.model_digest
         return record_exact_feeders(header, digest, self._reduced, solved.master, solved.feeder_results)
 
-    async def _calibrate_feeders(self) -> ExactFeeders | None:
-        """Security moves the feeders little, and would take most of this solve's time."""
-        if not self._reduced:
-            return None
-        header = replace(self._case.header, settings=replace(self._case.header.settings, security=None))
-        solved = await self._executor.solve_preliminary(replace(self._case, header=header), self._check_plan_time)
-        return await self._executor.compute(partial(self._record_feeders, solved))
+    async def _reduce_feeders(self) -> ExactFeeders | None:
+        """Return the solution that calibrates them."""
+        executor, case, exact = self._executor, self._case, self._previous.exact_feeders
+        if exact and exact.model_digest == case.identity.model_digest:
+            await self._reduce_at_voltages(exact.voltage_pu)
+            return exact
+        # Security moves the feeders little, and would take most of this solve's time.
+        header = replace(case.header, settings=replace(case.header.settings, security=None))
+        solved = await executor.solve_preliminary(replace(case, header=header), self._check_plan_time)
+        await self._reduce_at_voltages(case.get_bus_voltages(solved.master))
+        return await executor.compute(partial(self._record_feeders, solved))
+
+    async def _reduce_at_voltages(self, voltage_pu: FloatArray) -> None:
+        overrides = join_advisory_overrides(self._case.forecast)
+        self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
 
     def _solve_plan(self, exact: ExactFeeders | None) -> tuple[Horizon, Plan]:
         header, forecast, screenings = self._case.header, self._case.forecast, None

@@ -8,10 +8,13 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.batteries import OFFER_COLUMNS, complete_offers
 from tdopf.model.circuit import DerKind, Ders
+from tdopf.model.conditions import get_device_ranges
 from tdopf.model.der_bounds import find_energy_limited
 from tdopf.model.forecast import FeederOverrides, apply_overrides, override_values
 from tdopf.model.grid import Feeder, FeederConditions, GridSettings
 from tdopf.model.secondary_costs import compute_der_sizes
+from tdopf.solver.feeder.duty import DutyFinder
+from tdopf.solver.feeder.model.formulation import Formulation
 
 BATTERY_GROUP = -1
 _MAX_GROUP_COUNT = 8  # Per feeder. Each group is a variable of the plan in every interval.
@@ -39,17 +42,27 @@ class ReducedFeeder:
 
 
 def reduce_feeder(
-    feeders: Sequence[Feeder], binding: FeederConditions, overrides: FeederOverrides, settings: GridSettings
+    models: Sequence[tuple[Feeder, Formulation]],
+    binding: FeederConditions,
+    overrides: FeederOverrides,
+    settings: GridSettings,
+    bus_voltage_pu: float,
 ) -> ReducedFeeder:
-    """``feeders`` has each interval's switch states. ``overrides`` gave ``binding``, and has its ``advisory`` ones."""
-    feeder, settings = feeders[0], replace(settings, secondary_cost_scale=0.0)
+    """``models`` has each interval's switch states. ``overrides`` gave ``binding``, and has its ``advisory`` ones."""
+    feeder, settings = models[0][0], replace(settings, secondary_cost_scale=0.0)
     ders, interval_overrides = feeder.circuit.ders, (overrides, *overrides.advisory)
     intervals = [
         apply_overrides(switched, _remove_energy_limits(ders, each), settings)
-        for switched, each in zip(feeders, interval_overrides, strict=True)
+        for (switched, _), each in zip(models, interval_overrides, strict=True)
     ]
     intervals[0] = replace(intervals[0], load_kw=binding.load_kw, load_kvar=binding.load_kvar)  # As measured.
     in_service, is_battery = np.array([each.in_service for each in intervals]), find_energy_limited(ders)
+    if is_battery.any():
+        finder = DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu)
+        for index, (switched, formulation) in enumerate(models):
+            if (conditions := intervals[index]).in_service:
+                movable = _move_devices(switched, conditions, binding, is_binding=index == 0)
+                intervals[index] = replace(conditions, der_p_min_kw=finder.find_lowest_outputs(formulation, movable))
 
     def stack_field(name: str, factor: float | FloatArray = 1.0) -> FloatArray:
         values: FloatArray = np.array([getattr(each, name) for each in intervals]) * factor
@@ -88,6 +101,18 @@ def _remove_energy_limits(ders: Ders, overrides: FeederOverrides) -> FeederOverr
     stored_kwh = np.where(ders.kind == DerKind.STORAGE, _FULL_FRACTION * ders.capacity_kwh, ders.stored_kwh)
     columns = {name: values for name, values in overrides.columns.items() if name != "min_stored_kwh"}
     return replace(overrides, columns=columns | {"stored_kwh": stored_kwh}, interval_hours=_INSTANT_HOURS)
+
+
+def _move_devices(
+    feeder: Feeder, conditions: FeederConditions, binding: FeederConditions, *, is_binding: bool
+) -> FeederConditions:
+    """Start each device at its present setting. Later, one that is optimized may have reached any position."""
+    lowest, highest = binding.device_setting_min, binding.device_setting_max
+    if not is_binding:
+        lowest, highest = np.where(lowest < highest, get_device_ranges(feeder.circuit).T[:2], lowest)
+    return replace(
+        conditions, device_setting=binding.device_setting, device_setting_min=lowest, device_setting_max=highest
+    )
 
 
 def _group_ders(columns: dict[str, FloatArray]) -> tuple[IntegerArray, dict[str, FloatArray]]:

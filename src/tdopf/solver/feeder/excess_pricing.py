@@ -61,12 +61,15 @@ def build_pricing(
 
 
 def build_standalone_pricing(
-    formulation: Formulation, problem: Problem, limits: EmergencyLimits, price_scale: float
+    formulation: Formulation,
+    problem: Problem,
+    limits: EmergencyLimits,
+    price_scale: float,
+    affected_mw: tuple[float, FloatArray] | None = None,
 ) -> ExcessPricing:
-    """Return prices for the emergency limits too. Every voltage counts as 1 MW, so that a small load is not traded."""
-    normal, table = build_pricing(
-        formulation, problem, limits, price_scale, (1.0, np.ones(formulation.own_limit_count))
-    )
+    """Return prices for the emergency limits too. By default a voltage counts as 1 MW, so no small load is traded."""
+    affected_mw = affected_mw or (1.0, np.ones(formulation.own_limit_count))
+    normal, table = build_pricing(formulation, problem, limits, price_scale, affected_mw)
     emergency = normal.copy()
     emergency["unit_cost"] *= _EMERGENCY_PRICE_FACTOR
     emergency["largest_discount"] *= _EMERGENCY_DISCOUNT_FACTOR

@@ -34,7 +34,7 @@ _FIXED_VOLTAGE_COMPLIANCE = 1e-15
 
 class StandaloneState(NamedTuple):
     control: FloatArray
-    currents: FloatArray  # ``Iterate.point[CURRENT]``, from which another solve can start.
+    currents: FloatArray | float  # ``Iterate.point[CURRENT]``, from which another solve can start.
     values: LimitValues
     iterate: FloatArray | None  # For ``continue_minimum``. A mere power flow has none.
 
@@ -83,7 +83,7 @@ def minimize_excesses(
     revise_pricing(subproblem.arrays, Revision.START.value)
     linearize_iterate(subproblem.arrays)
     ranges, is_solved = list_device_ranges(formulation, conditions), False
-    for round_index, is_solved in enumerate(_follow_central_path(subproblem, voltage)):
+    for round_index, is_solved in enumerate(follow_central_path(subproblem, voltage)):
         if is_sufficient and (is_solved or not round_index):
             iterate = _measure_state(formulation, subproblem)
             if not is_sufficient(iterate):
@@ -98,7 +98,7 @@ def minimize_excesses(
         recenter_iterate(subproblem.arrays, options.rounding_barrier)
         revise_pricing(subproblem.arrays, Revision.RAISE.value)
         linearize_iterate(subproblem.arrays)
-        is_solved = any(_follow_central_path(subproblem, voltage))
+        is_solved = any(follow_central_path(subproblem, voltage))
     return _measure_state(formulation, subproblem, subproblem.export_iterate()) if is_solved else None
 
 
@@ -125,7 +125,7 @@ def continue_minimum(
     recenter_iterate(subproblem.arrays, formulation.options.rounding_barrier)
     revise_pricing(subproblem.arrays, Revision.START.value)
     linearize_iterate(subproblem.arrays)
-    if not any(islice(_follow_central_path(subproblem, voltage), _CONTINUATION_ROUND_LIMIT)):
+    if not any(islice(follow_central_path(subproblem, voltage), _CONTINUATION_ROUND_LIMIT)):
         return None
     state = _measure_state(formulation, subproblem, subproblem.export_iterate())
     is_final = (is_sufficient and is_sufficient(state)) or _are_positions_stationary(subproblem, ranges, positions)
@@ -162,7 +162,7 @@ def _create_subproblem(formulation: Formulation, conditions: FeederConditions, l
     return Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
 
 
-def _follow_central_path(subproblem: Subproblem, voltage: float) -> Iterator[bool]:
+def follow_central_path(subproblem: Subproblem, voltage: float) -> Iterator[bool]:
     """Lower the barrier to ``rounding_barrier``. After each round, yield whether that level has been solved."""
     options, scalars, request = subproblem.options, subproblem.scalars, np.zeros(len(Request))
     request[[Request.STEP_V, Request.BOUNDARY_V]] = voltage

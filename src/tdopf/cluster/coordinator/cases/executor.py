@@ -8,8 +8,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
-import numpy as np
-
 from tdopf.cluster.catalog.errors import (
     CaseEndedError,
     ClaimLostError,
@@ -45,6 +43,7 @@ from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.formats.codec import encode_value
 from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.formats.result.files import NODES_FILE
+from tdopf.model.arrays import FloatArray
 from tdopf.model.case_status import CaseKind
 from tdopf.model.forecast import OverrideTable
 from tdopf.results.lifecycle import Case
@@ -135,9 +134,9 @@ class ClusterExecutor:
     def is_interruption(self, error: Exception) -> bool:
         return isinstance(error, (*INTERRUPTIONS, CaseEndedError, GridDeletedError, ProcessFaultError))
 
-    async def reduce_feeders(self, overrides: OverrideTable) -> list[ReducedFeeder]:
+    async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
         async with self._open_pool(overrides) as pool:
-            return await pool.reduce_feeders(np.empty((len(overrides), 0)))
+            return await pool.reduce_feeders(bus_voltage_pu[:, None])
 
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
         case = case.attach_screening_pool(self.screening_pool)

@@ -1,0 +1,105 @@
+"""The batteries' duty in their own feeder: the lowest output at which it stays within its limits.
+
+A negative duty limits charging. The feeder is solved exactly, at a fixed bus voltage and with relaxed devices.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.emergency_limits import EmergencyLimits, LimitValues
+from tdopf.model.feeder_limits import compute_voltage_bounds
+from tdopf.model.grid import FeederConditions
+from tdopf.solver.feeder.devices import list_device_ranges
+from tdopf.solver.feeder.excess_pricing import build_standalone_pricing
+from tdopf.solver.feeder.kernels.excesses import Revision
+from tdopf.solver.feeder.kernels.layout import CURRENT
+from tdopf.solver.feeder.kernels.linearization import linearize_iterate
+from tdopf.solver.feeder.kernels.newton import recenter_iterate
+from tdopf.solver.feeder.kernels.selection import revise_pricing
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.standalone import StandaloneState, follow_central_path, solve_power_flow
+from tdopf.solver.feeder.subproblem import Subproblem
+
+# Relieving a priced excess is a duty if it is worth this much. See journal/decisions/local-duty.md.
+_DUTY_PRICE_PER_MWH = 300.0
+_PRICE_SCALE = 1 / _DUTY_PRICE_PER_MWH
+# Hard limits are priced too, since the batteries may be unable to meet them.
+_HARD_LIMITS = EmergencyLimits(0.5, 1.5, 10.0, voltage_price_per_pu_h=2e6, overload_price_per_mvah=3e4)
+_WARM_BARRIER = 3e-3
+_INACTIVE_FRACTION = 0.01  # Of a battery's range: the barrier keeps it this far from its lower bound.
+# Of its range. The bus voltage may change, and a binding setpoint may deviate from the plan.
+_MARGIN_FRACTION = 0.025
+
+
+class DutyFinder:
+    """Finds the duties of one feeder in consecutive intervals. Each solve starts from the previous one."""
+
+    def __init__(self, is_battery: BoolArray, limits: EmergencyLimits | None, voltage: float) -> None:
+        self._is_battery, self._limits, self._voltage = is_battery, limits, voltage
+        self._network: object = None  # The compiled network of the following two.
+        self._currents: FloatArray | float = 0.0
+        self._iterate: FloatArray | None = None
+
+    def find_lowest_outputs(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray:
+        """Return each DER's lowest kW: its own bound, unless it is a battery and the solve finds a higher one."""
+        formulation.update_network(conditions)
+        if formulation.compiled is not self._network:
+            self._currents, self._iterate = 0.0, None
+        self._network, lowest_kw = formulation.compiled, conditions.der_p_min_kw
+        if self._iterate is None and self._admits_full_charging(formulation, conditions):
+            return lowest_kw
+        output_kw = self._minimize_output(formulation, conditions)
+        if output_kw is None and self._iterate is not None:
+            self._iterate = None
+            output_kw = self._minimize_output(formulation, conditions)
+        if output_kw is None:
+            return lowest_kw
+        range_kw = conditions.der_p_max_kw - lowest_kw
+        is_raised = self._is_battery & (output_kw - lowest_kw > _INACTIVE_FRACTION * range_kw)
+        return np.where(
+            is_raised, np.minimum(output_kw + _MARGIN_FRACTION * range_kw, conditions.der_p_max_kw), lowest_kw
+        )
+
+    def _admits_full_charging(self, formulation: Formulation, conditions: FeederConditions) -> bool:
+        """Return whether no lower voltage limit and no current limit is exceeded, with the other DERs at full power."""
+        p_mw = np.where(self._is_battery, conditions.der_p_min_kw, conditions.der_p_max_kw) / 1e3
+        ratios = [each.values[each.present] for each in list_device_ranges(formulation, conditions)]
+        control = np.concatenate([np.column_stack([p_mw, 0 * p_mw]).ravel(), [0.0], ratios])
+        lowest_pu, highest_pu = compute_voltage_bounds(conditions)
+        bounds = LimitValues(lowest_pu, highest_pu, np.ones(1))
+        flow = solve_power_flow(
+            formulation, conditions, self._voltage, StandaloneState(control, self._currents, bounds, None)
+        )
+        if flow is None:
+            return False
+        self._currents = flow.currents
+        return not flow.values.find_exceeded_kinds(bounds, 0.0)[::2].any()
+
+    def _minimize_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
+        conditions = replace(
+            conditions,
+            der_cost_per_mwh=np.where(self._is_battery, _DUTY_PRICE_PER_MWH, 0.0),
+            der_cost_per_mw2h=np.zeros(len(self._is_battery)),
+            der_secondary_costs=None,
+            der_discharge_premium_per_mwh=None,
+            device_operation_cost=0.0,
+        )
+        problem = formulation.build_problem(conditions, _PRICE_SCALE)
+        affected_mw = formulation.affected_loads.compute_amounts(conditions.load_kw) if self._limits else None
+        pricing = build_standalone_pricing(
+            formulation, problem, self._limits or _HARD_LIMITS, _PRICE_SCALE, affected_mw
+        )
+        subproblem = Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
+        if self._iterate is not None and subproblem.import_iterate(self._iterate):
+            subproblem.select_limits()
+            recenter_iterate(subproblem.arrays, _WARM_BARRIER)
+        else:
+            subproblem.start_cold(self._voltage, 0j, formulation.options.standalone_barrier, self._currents)
+        revise_pricing(subproblem.arrays, Revision.START.value)
+        linearize_iterate(subproblem.arrays)
+        if not any(follow_central_path(subproblem, self._voltage)):
+            return None
+        self._iterate, self._currents = subproblem.export_iterate(), subproblem.iterate.point[CURRENT].copy()
+        return 1e3 * subproblem.control[: subproblem.shed_index : 2]
