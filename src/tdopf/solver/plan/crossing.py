@@ -16,10 +16,10 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
-from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.path import SolvePath
 from tdopf.solver.options import SolverOptions
+from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.serial_pool import SerialPool
 from tdopf.solver.transmission.problem import MasterProblem
@@ -79,7 +79,7 @@ def search_target(
     def find_minimum(barrier: float, dispatch: FloatArray | None) -> float:
         with suppress(ConvergenceError):
             iterate.start(barrier, None, ObjectiveWeights(options.extreme_cost_weight), (), dispatch)
-            follow_central_path(iterate, options, observe, InfeasibilityMonitor(options))
+            follow_central_path(iterate, options, observe, revise=check_prices)
             return iterate.compute_objective() + float((iterate.master.y * load_change).sum()) / iterate.cost_scale
         return math.inf
 

@@ -31,6 +31,7 @@ from tdopf.solver.plan.crossing import (
     list_surplus_intervals,
     search_target,
 )
+from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.schedule import build_plan, compute_cost
 from tdopf.solver.plan.security import HorizonScreening
@@ -202,7 +203,13 @@ class _PlanSolve:
             passes.choose_largest_weight(problem) if passes else 1.0,
             choose_shortage_weight(iterate, problem.shortage) if problem.shortage else 1.0,
         )
-        run = Run(options, [], model.shortage, self._observe_iteration, True, passes.revise_rows if passes else None)
+        if passes:
+            iterate.options = options = passes.adapt_options(problem, warm)
+
+        def revise_problem(iterate: CoupledIterate) -> bool:
+            return check_prices(iterate) or bool(passes and passes.revise_rows(iterate))
+
+        run = Run(options, [], model.shortage, self._observe_iteration, False, revise_problem)
         try:
             if start != _Start.WARM:
                 barrier = (
