@@ -88,6 +88,12 @@ def test_reason_names_the_ramps_only_if_they_are_the_cause(solver, table, blames
     assert str(raised.value).startswith(prefix) == ("ramp" in str(raised.value)) == blames_ramps
 
 
+def test_reason_names_ramps_that_explain_the_deficit_beside_another_cause(solver):
+    solve_table(solver, encode_forecast(), 0)
+    with pytest.raises(InfeasibleError, match=r"feeder radial: .*the ramp limits can explain the deficit"):
+        solve_table(solver, b"feeder,element,scale,ampacity_scale\n,bus.*,1.25,\nradial,limits,,0.05\n", 1)
+
+
 def test_generator_that_loses_its_load_has_no_ramp_limit(ramped_grid, tmp_path):
     header = replace(ramped_grid.header, feeder_names=(), feeder_bus_numbers=())
     table = b"element,scale,in_service\nbus.*,0.8,\nbus.3,0,\nbranch.3,,false\nbranch.4,,false\n"

@@ -188,6 +188,15 @@ def describe_ramp_limits(forecast: Forecast) -> str | None:
     return f"they limit {subject} to {_format_total_range(ramped, rows)}, out of {_format_total_range(own, rows)}"
 
 
+def describe_ramp_deficit(forecast: Forecast, deficit_mw: float) -> str | None:
+    """Name the ramp limits of a case that is infeasible without them too, if they withhold its whole deficit."""
+    ramped, own = forecast.transmission.generators, remove_ramp_limits(forecast).generators
+    rows = own.in_service & (own.p_max_mw > ramped.p_max_mw)
+    if not 0 < deficit_mw <= (own.p_max_mw[rows] - ramped.p_max_mw[rows]).sum():
+        return None
+    return f"the ramp limits can explain the deficit, but are not the only cause: {describe_ramp_limits(forecast)}"
+
+
 def _format_total_range(generators: Generators, rows: IntegerArray) -> str:
     range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
     for unit in list_unit_ranges(generators, np.isin(np.arange(range_mw.shape[1]), rows)):
