@@ -26,7 +26,7 @@ The three requests are now concurrent. Each had a reason to come last:
 
 That leaves three to five round trips. Key reads therefore have a second way to finish: every member returns the same records from what it has
 applied. Whatever a client has seen was applied by some member, so that answer is linearizable. It starts if a majority has not answered in 30 ms,
-and goes first for a second if it took longer than that, so a near majority soon takes over from one slow member. Within one site, nothing changes.
+and goes first while [the round trip to a majority](sites.md#the-other-round-trips) is longer than that. Within one site, nothing changes.
 
 | Three hosts, 80 ms between each two; ms | One reader: p50 by gateway | Its maximum | 12 readers: p50 | Their maximum |
 |---|---|---|---|---|

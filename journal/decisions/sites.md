@@ -52,9 +52,22 @@ These changes were measured only together, and gave the figures above:
 
 The benchmark also began to reuse its clients, which removed a request for the `ETag` of about 0.5 s. A command line that submits once still pays one round trip for that and one for its token.
 About 20 round trips remain in sequence: 0.8-1.0 s until the 202, and 0.7-0.9 s from the manifest to `latest`. Confirming the time during the grid's read removed one more, which the noise hid:
-a second run with it, under other load, took 2.5-3.5 s. So 2.5 s is met only in about half of the runs. Next: the two sequential reads of the tokens in `check_request`, and storing the initial state during the solve.
+a second run with it, under other load, took 2.5-3.5 s. So 2.5 s is met only in about half of the runs.
 
-One forecast of that run took 7.5 s, because both sites found each other silent and the leader changed. The limit of unanswered probes did not allow for the first round trip; it does now.
+A later trace showed that most reads also started a linearizable one, which took 0.2-0.6 s and was hedged after 0.1 s. The hedges opened connections, each of which makes a
+process read the marks again, and they moved watches to another member during a publication.
+
+| Change | Effect in the traces |
+|---|---|
+| The round trip to a majority is measured. While it exceeds 30 ms, the unanimous read always goes first, in place of the majority's turn every second | 30 ms less in about six reads |
+| No hedge or probe starts within five of those round trips | No read of the marks during a submission |
+| A write reads the tokens once | One round trip |
+| A unanimous read restores the rank of the site's own members | Without it, the longer hedges left one leader writing through the other site: 0.28 s per write instead of 0.1 s |
+
+Together, in 18 forecasts each on a quiet machine, the medians of a run and site fell from 2.0-2.2 s to 1.8-2.0 s. The slowest took 2.38 s before and 2.47 s after. At a load average of 45-50,
+six forecasts took 2.6-4.3 s before and 1.7-2.4 s after. So the earlier miss was mostly the machine's load. About 18 round trips remain in sequence.
+
+One forecast of the earlier run took 7.5 s, because both sites found each other silent and the leader changed. The limit of unanswered probes did not allow for the first round trip; it does now.
 
 ## Losing a site
 

@@ -53,12 +53,16 @@ Three hosts and one small grid; 60 s, scaled to five minutes. Both versions ran 
 | 7d6e674d | 26.5 | 15.1 | 9.2 | 9.2 | 4.9 | 65 |
 | With the samples | 27.6 | 15.7 | 11.6 | 9.7 | 4.9 | 70 |
 
-The target of 20 is missed under these conditions, with or without the samples. Most of it is Raft's heartbeats and the periodic reads of tokens, watches and leases.
+The target of 20 is missed under these conditions, with or without the samples. [Later changes](../measurements/idle-cost.md#three-hosts) removed a quarter.
 
 ## Open
 
 - **With one host down, fsyncs of 1 s or more on a second stop the reads:** for 17-35 s of 35, on saturated cores. Such an fsync exceeds etcd's election timeout.
   The guess that a slow leader would be stable, and should therefore keep the leadership, did not help: 29 s.
+  Nor did a longer election timeout, which the other member's supervisor set by a restart once it saw the slow fsyncs. In five runs with 1 or 2 s, the
+  reads still stopped for 26-38 s of 40. A leader then stays, but while writes keep the disk busy, a linearizable read at the slow member waits for about five fsyncs,
+  which exceeds every timeout, and each expired lease or repeated write causes more. Every read needs that member, since one alone may be corrupt. Not tried: a
+  serializable read there, once it has reached the other member's applied index. That would take three to four fsyncs, and so miss 5 s at 2 s too.
 - A client that knows only the slow host's gateway is served over the slow link. Others fail over, because that gateway's `/readyz` fails.
 - A link is compared only with others, so with two hosts left of three, no link is named.
 - A sudden rise of one host's round trip counts as a slow link for about 20 s.

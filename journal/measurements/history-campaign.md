@@ -34,7 +34,8 @@ a priority forecast is pending, and the other workloads nearly always have one. 
 | A cycle's two batches, and the tables of each, are submitted concurrently | The requests are the same, and now also race with each other |
 | Each partition campaign is two tests, with every second fault | Each has a fault of the majority, a restoration, and all coverage requirements of the whole. A fault no longer follows those of the other half |
 
-At a load average of 30-46, the halves with sites take 207 and 206 s, and a minority's fault 19-34 s instead of 52-221 s. The changes were not measured apart.
+At a load average of 30-46, the halves with sites take 207 and 206 s, and a minority's fault 19-34 s instead of 52-221 s. Those of three hosts take 181-256 s. The changes were not measured apart.
+With one cycle in a fault, the only withdrawn study was once published first, which the coverage check reported. A cycle now repeats that withdrawal until one succeeds.
 A campaign uses 5.2-5.8 cores, of which etcd has a quarter and the gateways a fifth.
 
 **Not covered.** Model versions, ramp limits, the admin token's rotation, old disks and

@@ -33,3 +33,25 @@ took 4.8 s. The work is moved, not removed: `grid add` took 49 s instead of 45.
 A lost host sends no reset, so the client waited for its timeout of 10 s. TCP keepalives need at least 2 s, and `TCP_USER_TIMEOUT` would
 also end an upload that a gateway is deliberately slowing. Instead a wait for a case is split into polls of 0.4 s, and the first gateway gets 0.5 s more
 to answer. Every later attempt has the whole timeout, so under overload a request is repeated at most once for this reason.
+
+## Three hosts
+
+`python -m benchmarks.idle_cpu`, in core-seconds per five minutes: the median (range) of three alternating runs of 35 s on an otherwise quiet AMD EPYC.
+
+| | etcd | Gateways | Supervisors | Coordinators | Storage | Total |
+|---|---|---|---|---|---|---|
+| 451211c9 | 18.8 | 10.4 | 7.9 | 6.0 | 3.3 | 46 (46-54) |
+| With the changes below | 15.2 | 4.6 | 8.5 | 6.3 | 1.1 | 36 (35-40) |
+
+**The target of 20 is missed.** A trace counted the calls of all three hosts. One etcd request per second costs about one core-second per interval, and one RPC a fifth of that.
+
+| Calls per second | Before | After | Change, or why there is none |
+|---|---|---|---|
+| Token counters on the storage nodes | 37 | 3 | Every 10 s instead of 0.5 s |
+| Tokens in etcd | 12 | 6 | Every second. After a longer gap, a request would wait for three more round trips |
+| Comparisons of watches | 13 | 6 | Skipped if another read has shown an unchanged revision. A supervisor makes no other reads |
+| Lease renewals | 8 | 8 | Fewer would delay a failover |
+| Statuses of etcd members | 3 | 3 | |
+| Clocks, pings, heartbeats and the other RPCs | 24 | 24 | |
+
+Raft's heartbeats alone take 5. Reaching 20 would need about four fifths of the remaining etcd requests removed, so a longer lease and tokens that are read only on demand.
