@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tdopf.model.security import SecurityPolicy
+from tdopf.solver.master import security
 from tdopf.solver.master.security_search import Beginning, Descent, PassResult, continue_descent
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission_only import solve_transmission
@@ -33,6 +34,33 @@ def test_settled_descents_drop_the_cuts_and_then_try_inexact_rows():
         plans.append((descent.keeps_cuts, descent.has_exact_rows(OPTIONS)))
     assert plans == [(False, True), (True, False), (True, False), (True, True)]
     assert continue_descent(Descent(), SETTLED._replace(has_binding_rows=False), OPTIONS) is None
+
+
+def test_descent_that_gains_drops_its_cuts_again():
+    result, plans = SETTLED._replace(has_binding_cuts=True), []
+    descent = continue_descent(Descent(), result, OPTIONS)
+    for cost in (90.0, 80.0, 80.0):
+        descent = continue_descent(descent, result._replace(cost=cost), OPTIONS)
+        plans.append(descent.beginning)
+    assert plans == [Beginning.WITHOUT_CUTS, Beginning.WITHOUT_CUTS, Beginning.INEXACT_ROWS]
+
+
+def test_collapse_in_a_discarded_descent_does_not_displace_a_solution_without_one(monkeypatch):
+    """From the first pass with inexact rows on, one outage has no power flow, with or without the reserve."""
+    network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
+    expected, screen_iterate, has_collapsed = solve_secured(network, policy)[0], security.screen_iterate, False
+
+    def screen_with_collapse(*arguments, **keywords):
+        nonlocal has_collapsed
+        screening = screen_iterate(*arguments, **keywords)
+        has_collapsed |= not screening.state.is_exact.all()
+        return screening._replace(collapse_count=screening.collapse_count + has_collapsed)
+
+    monkeypatch.setattr(security, "screen_iterate", screen_with_collapse)
+    result = solve_secured(network, policy)[0]
+    assert has_collapsed
+    assert not result.solution.security_rows.has_reactive_reserve
+    assert result.statistics.objective == pytest.approx(expected.statistics.objective, rel=1e-4)
 
 
 def test_dispatch_retreats_from_collapses_that_the_reserve_does_not_prevent(monkeypatch):

@@ -19,7 +19,7 @@ from tdopf.solver.contingency.cases import CaseBuilder, Cases
 from tdopf.solver.contingency.island import Island
 
 _SETPOINT_TOLERANCE_PU = 1e-5  # A bus that is farther from its setpoint is at a reactive limit.
-_LARGEST_RESERVE_SHARE = 3.0  # The shares of the slack have no derivative where the reserves vanish.
+_LARGEST_RESERVE_SHARE = 100.0  # The shares of the slack have no derivative where the reserves vanish.
 
 
 class Gradients(NamedTuple):

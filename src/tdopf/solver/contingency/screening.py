@@ -28,15 +28,16 @@ from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.lane_solver import FinishedLanes, LaneSolver
 from tdopf.solver.contingency.lanes import allocate_lanes
 from tdopf.solver.contingency.states import StateAssembler
-from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS, ContingencyOptions
+from tdopf.solver.options import ContingencyOptions, choose_contingency_options
 from tdopf.solver.transmission.formulation import build_formulation
 
 
 class OutageScreener:
     """Keeps the factorizations of one operating point. One thread at a time may use it."""
 
-    def __init__(self, point: OperatingPoint, options: ContingencyOptions = DEFAULT_CONTINGENCY_OPTIONS) -> None:
-        self._point, self._options, self._builder = point, options, CaseBuilder(point)
+    def __init__(self, point: OperatingPoint, options: ContingencyOptions | None = None) -> None:
+        self._point, self._builder = point, CaseBuilder(point)
+        self._options = options or choose_contingency_options(len(point.network.buses.number))
         self._model = build_formulation(replace(point.network, dc_lines=None))
         self._islands: dict[int, Island] = {}
         self._lane_solvers: dict[int, LaneSolver] = {}

@@ -17,7 +17,6 @@ from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
 from tdopf.solver.master.security_fitting import add_cuts, correct_offsets, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
-    BINDING_SHARE,
     Pairs,
     choose_exact_pairs,
     compute_backoff,
@@ -95,7 +94,7 @@ class SecurityPasses:
             return bool(security)
         self._coarse_count -= 1
         iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
-        self._apply_screening(iterate, screening, self._options.coarse_barrier)
+        self._apply_screening(iterate, screening, iterate.barrier)
         return True
 
     def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
@@ -122,7 +121,7 @@ class SecurityPasses:
                 saved, screening = best
                 iterate.restore_solution(saved)
                 break
-        self._reserve = self._reserve.record_solution(screening.collapse_count)
+        self._reserve = self._reserve.record_solution(screening.collapse_count, _has_reserve(iterate))
         self._final_rows = self._fit_final_rows(iterate, screening)
 
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
@@ -144,8 +143,8 @@ class SecurityPasses:
             security = _correct_offsets(iterate, screening)
             return security.rows if security else NO_ROWS
         pairs = select_row_pairs(screening.pairs, len(iterate.problem.formulation.terminal_bus), self._options)
-        is_exact = pairs.is_exact & (pairs.price_share >= BINDING_SHARE)
-        return fit_rows(iterate.point, screening.point, pairs, is_exact, self._options)
+        # An exact gradient holds only until a generator reaches a reactive limit, so it predicts the next case worse.
+        return fit_rows(iterate.point, screening.point, pairs, np.zeros_like(pairs.is_exact), self._options)
 
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, unpriced_tolerance: float) -> bool:
         options, assessment = self._options, screening.assessment
@@ -167,7 +166,10 @@ class SecurityPasses:
             return None
         weight = min(options.first_damping * options.damping_growth**level, options.largest_damping)
         generation = iterate.master.generation
-        return Damping(np.tile([0.0, weight * problem.network.base_mva**2, 0.0], len(generation)), generation.flatten())
+        curvature = (
+            weight * problem.network.base_mva**2 * np.array([options.active_damping_ratio * (level > 0), 1.0, 0.0])
+        )
+        return Damping(np.tile(curvature, len(generation)), generation.flatten())
 
     def _choose_retreat(self, iterate: CoupledIterate, screening: ScreenedIterate) -> Damping | None:
         """Once the reserve has failed to prevent collapses, limit the distance from the last dispatch without them."""
@@ -193,21 +195,13 @@ class SecurityPasses:
         count_limit = options.exact_work_limit // problem.bus_count
         return choose_exact_pairs(pairs, price, compute_tolerated_gap(iterate), count_limit, options)
 
-    def _rank_solution(
-        self, iterate: CoupledIterate, screening: ScreenedIterate
-    ) -> tuple[bool, float, bool, int, float]:
+    def _rank_solution(self, iterate: CoupledIterate, screening: ScreenedIterate) -> tuple[float, bool, int, float]:
         """A smaller value is better. A collapse hides its outage's excesses, so it outweighs any cost."""
-        assessment, is_unprotected = screening.assessment, self._reserve.is_needed and not _has_reserve(iterate)
         cost = compute_true_cost(iterate, screening)
         cost += self._options.price_preference * abs(cost) * estimate_price_error(iterate, screening)
         further_collapses = max(screening.collapse_count - self._reserve.tolerated_collapses - 1, 0)
-        return (
-            is_unprotected,
-            further_collapses,
-            assessment.unpriced_excess > OVERLOAD_THRESHOLD,
-            screening.collapse_count,
-            cost,
-        )
+        has_unpriced_excess = screening.assessment.unpriced_excess > OVERLOAD_THRESHOLD
+        return further_collapses, has_unpriced_excess, screening.collapse_count, cost
 
     def _repeat_run(
         self, iterate: CoupledIterate, run: Run, screening: ScreenedIterate, descent: Descent | None
@@ -226,7 +220,7 @@ class SecurityPasses:
         smallest_barrier: float,
         descent: Descent | None = None,
     ) -> None:
-        """Recenter ``iterate`` with the rows of ``screening``, at a barrier in proportion to their errors."""
+        """Recenter ``iterate`` with the rows of ``screening``, at a barrier that grows with their errors."""
         options, terminal_count = self._options, len(iterate.problem.formulation.terminal_bus)
         damping = self._choose_damping(iterate)
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
@@ -242,7 +236,8 @@ class SecurityPasses:
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping)
         error = screening.assessment.largest_error_pu
-        barrier = float(np.clip(options.barrier_per_error * error, smallest_barrier, options.largest_barrier))
+        barrier = error * min(error / options.large_error_pu, 1.0) ** 2
+        barrier = float(np.clip(barrier, smallest_barrier, options.largest_barrier))
         _continue_with_rows(iterate, security, barrier)
 
 

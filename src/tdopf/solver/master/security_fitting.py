@@ -87,22 +87,28 @@ def add_cuts(
     order = np.flatnonzero(is_kept)[np.lexsort((-state.price_share[kept[is_kept]], indices[is_kept]))]
     order = order[np.arange(len(order)) - np.searchsorted(indices[order], indices[order]) < options.cut_limit]
     cuts, indices = previous.select_rows(kept[order]), indices[order]
+    # A cut that is slightly above its pair's value would hold the next pass at this point.
+    limit = cuts.limit - 2 * (distance[order] * pairs.scale[indices]).clip(max=0.0)
     taken = np.zeros((len(pairs.outage), SLOT_COUNT), np.bool_)
     taken[:, 0] = taken[indices, cuts.slot] = True
     slot = np.where(cuts.slot > 0, cuts.slot, taken[indices].argmin(axis=1))
-    return OutageRows.concatenate_rows([rows, replace(cuts, slot=slot)])
+    return OutageRows.concatenate_rows([rows, replace(cuts, limit=limit, slot=slot)])
 
 
 def cover_violations(problem: MasterProblem, iterate: MasterIterate, barrier: float) -> None:
     """Raise each excess of ``iterate`` above the violations of its rows, and center those rows at ``barrier``.
 
     From violated rows, the first step would try to remove excesses that no dispatch can, and lose the balances.
+    A binding row with a small violation keeps its multiplier instead.
     """
     for limits, rows in problem.constraints.list_families(OutageLimits):
         excesses, bounds = problem.constraints.get_family(OutageExcesses)
         value, owner = problem.evaluate_point(iterate).inequality[rows], limits.excess_variable - excesses.start
-        growth = np.zeros(len(excesses.element))
-        np.maximum.at(growth, owner, -_COVERED_RATIO * value * (value < -_SMALLEST_VIOLATION_PU))
+        growth, is_binding = np.zeros(len(excesses.element)), iterate.z[rows] > iterate.s[rows]
+        tolerated_pu = np.maximum(
+            is_binding * limits.compute_row_ranges(problem.formulation) / 2, _SMALLEST_VIOLATION_PU
+        )
+        np.maximum.at(growth, owner, -_COVERED_RATIO * value * (value < -tolerated_pu))
         iterate.x[excesses.variables] += growth
         grown, own = np.flatnonzero(growth), np.flatnonzero(growth[owner])
         changed = np.append(bounds.start + grown, rows.start + own)

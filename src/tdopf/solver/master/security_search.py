@@ -27,6 +27,8 @@ class Descent(NamedTuple):
     cost: float = np.inf  # The least true cost so far, in $/h.
     center: FloatArray = np.empty(0)  # The generators' P and Q at that cost.
     curvature: float = 0.0  # Of the proximal term, in $/h per unit squared.
+    earlier_cost: float = np.inf  # The least of the earlier descents.
+    has_tried_inexact_rows: bool = False
 
     @property
     def keeps_cuts(self) -> bool:
@@ -51,12 +53,8 @@ def continue_descent(descent: Descent, result: PassResult, options: SecurityOpti
     was_exact, gain = descent.has_exact_rows(options), descent.cost - result.cost
     # A damped pass that has gained may have stopped short.
     is_finished = was_exact and result.is_settled and (not descent.curvature or gain <= result.tolerated_gap)
-    is_finished |= gain < 0 < result.damping_cost < result.tolerated_gap / options.damping_growth**2  # It cannot move.
     if is_finished or descent.pass_count >= options.descent_pass_limit:
-        if descent.beginning < Beginning.WITHOUT_CUTS and result.has_binding_cuts:
-            return Descent(Beginning.WITHOUT_CUTS, 0, result.cost, result.output)
-        is_explored = descent.beginning == Beginning.INEXACT_ROWS or not result.has_binding_rows
-        return None if is_explored else Descent(Beginning.INEXACT_ROWS)
+        return _begin_next_descent(descent, result, options)
     descent = descent._replace(pass_count=descent.pass_count + 1)
     if gain >= 0 or not was_exact:
         return descent._replace(
@@ -64,3 +62,19 @@ def continue_descent(descent: Descent, result: PassResult, options: SecurityOpti
         )
     secant = -options.secant_damping * gain / max(float(np.square(result.output - descent.center).sum()), 1e-12)
     return descent._replace(curvature=max(options.damping_growth * descent.curvature, secant))
+
+
+def _begin_next_descent(descent: Descent, result: PassResult, options: SecurityOptions) -> Descent | None:
+    cost = min(descent.cost, result.cost)
+    has_gained = descent.earlier_cost - cost > options.repeated_descent_gain * abs(cost)
+    following = Descent(earlier_cost=min(descent.earlier_cost, cost), has_tried_inexact_rows=True)
+    if has_gained and result.has_binding_cuts:
+        return following._replace(
+            beginning=Beginning.WITHOUT_CUTS,
+            cost=result.cost,
+            center=result.output,
+            has_tried_inexact_rows=descent.has_tried_inexact_rows,
+        )
+    if descent.has_tried_inexact_rows or not result.has_binding_rows:
+        return None
+    return following._replace(beginning=Beginning.INEXACT_ROWS)

@@ -30,10 +30,11 @@ class ReserveState(NamedTuple):
     def record_screening(self, collapse_count: int, duration: int) -> "ReserveState":
         if collapse_count > self.tolerated_collapses:
             return self._replace(solve_count=duration)
-        return self.record_solution(collapse_count) if math.isinf(self.tolerated_collapses) else self
+        return ReserveState(collapse_count) if math.isinf(self.tolerated_collapses) else self
 
-    def record_solution(self, collapse_count: int) -> "ReserveState":
-        return self if self.is_needed else ReserveState(min(self.tolerated_collapses, collapse_count))
+    def record_solution(self, collapse_count: int, has_reserve: bool) -> "ReserveState":
+        """The collapses of a discarded pass are no reason to keep the reserve."""
+        return self if has_reserve or collapse_count > self.tolerated_collapses else ReserveState(collapse_count)
 
 
 class CarriedRows(NamedTuple):
