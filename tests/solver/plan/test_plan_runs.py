@@ -10,7 +10,14 @@ from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.start import build_cold_start
 from testbed.security import NetworkScreening, solve_secured
-from tests.support.horizons import LOAD_SCALES, add_battery, create_horizon, create_one_bus_horizon, update_interval
+from tests.support.horizons import (
+    LOAD_SCALES,
+    add_battery,
+    create_horizon,
+    create_one_bus_horizon,
+    solve_binding_case,
+    update_interval,
+)
 from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
 
 
@@ -83,7 +90,7 @@ def test_generator_starts_ramping_for_an_outage_that_binds_later():
 
     plan = solve_plan(horizon, security=tasks)
     np.testing.assert_allclose(plan.generator_p_mw[:, 1], needed_mw - np.array([40, 20, 0]), atol=0.5)
-    assert plan.transfer.generator_p_min_mw[1] == pytest.approx(needed_mw - 40, abs=1.0)
+    assert solve_binding_case(horizon, plan.transfer).generator_p_mw[1] == pytest.approx(needed_mw - 40, abs=0.5)
     warm = solve_plan(horizon, plan.warm_start, security=tasks)
     assert warm.solve_path[0].startswith("plan_warm:converged")
     np.testing.assert_allclose(warm.generator_p_mw, plan.generator_p_mw, atol=0.5)

@@ -38,6 +38,8 @@ from tdopf.solver.plan.security import HorizonScreening
 from tdopf.solver.serial_pool import SerialPool
 
 ITERATION_BUDGET = 250  # Of all runs of a plan.
+# Of a large plan's N-1 passes; see ``SecurityOptions``.
+_COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 0.1, 0.03
 # No result has a plan's powers, and the reduced feeders are less accurate than this.
 PLAN_OPTIONS = replace(
     DEFAULT_OPTIONS,
@@ -87,6 +89,22 @@ def solve_plan(
     ``observe_iteration`` may raise an exception to abandon the solve.
     """
     return _PlanSolve(horizon, security, observe_iteration, options, iteration_budget).find_plan(warm_start)
+
+
+def _limit_passes(options: SolverOptions, model: HorizonModel, *, is_warm: bool) -> SolverOptions:
+    """A large plan has few N-1 passes. It carries its corrected rows to the next case, which continues them."""
+    if model.interval_count * len(model.islands[0].buses.number) <= options.security.exact_bus_limit:
+        return options
+    security = replace(
+        options.security,
+        coarse_pass_limit=0 if is_warm else _COLD_PASS_LIMIT,
+        final_pass_limit=1,
+        unpriced_tolerance=_UNPRICED_TOLERANCE,
+        final_tolerance=_UNPRICED_TOLERANCE,
+        relative_gap=_RELATIVE_GAP,
+        largest_relative_gap=_RELATIVE_GAP,
+    )
+    return replace(options, security=security)
 
 
 @dataclass
@@ -181,7 +199,7 @@ class _PlanSolve:
         self, start: _Start, model: HorizonModel, warm_start: bytes | None, start_pu: FloatArray | None = None
     ) -> _Solution | None:
         """Record the run's outcome. Unless the start is warm, ``warm_start`` only has the state of the N-1 passes."""
-        options, path = self._options, self._path
+        options, path = _limit_passes(self._options, model, is_warm=start == _Start.WARM), self._path
         problem, task = (
             model.build_problem(options),
             HorizonScreening(model, self._security) if self._security else None,

@@ -18,7 +18,8 @@ from tdopf.solver.transmission.problem import MasterPoint
 _SMALLEST_RAMP_COST_PER_MWH = 0.01  # The barrier alone causes a smaller one.
 # A ramp's opportunity cost doubles over this part of its reach, and rises by at least the given price there.
 _RAMP_SPAN_FRACTION, _SMALLEST_RAMP_RISE_PER_MWH = 0.1, 1.0
-_RAMP_MARGIN_FRACTION = 0.02  # Of its reach: a bound is this far from the planned output, so that it sets no price.
+# Of its reach: a bound is at least this far from the planned output. It sets no price, and only excludes other minima.
+_RAMP_MARGIN_FRACTION = 0.2
 # Over its rated power, a battery's offer rises by the larger of a price and a part of itself,
 _BATTERY_RISE_PER_MWH, _BATTERY_RISE_FRACTION = 5.0, 0.2
 _BATTERY_RISE_PER_VALUE = 10.0  # but by at most this times its opportunity cost.
