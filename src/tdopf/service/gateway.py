@@ -66,6 +66,7 @@ async def run_gateway(context: NodeContext) -> None:
         if server:
             server.close()
         await runner.cleanup()
+        await gateway.contributions.close()
         gateway.parsers.close()
 
 

@@ -23,6 +23,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.forecast_time import format_case_id, parse_revision
 from tdopf.service.access import AccessControl
 from tdopf.service.admission import AdmissionControl
+from tdopf.service.contribution_follower import ContributionFollower
 from tdopf.service.derived_files import DerivedFileCache
 from tdopf.service.errors import HttpError
 from tdopf.service.health import HealthProbe
@@ -61,6 +62,7 @@ class Gateway:
         self._cases = CaseFinder(context, self.catalog)
         self.parsers = ParserPool()
         self.inputs = InputCache(self.catalog, context.blobs, self.parsers)
+        self.contributions = ContributionFollower(context.etcd, self.inputs.get_contribution_tables)
         self.metrics = RequestMetrics()
         self.health = HealthProbe(context, self.catalog)
         self.upload_directory = context.data_directory / "uploads"

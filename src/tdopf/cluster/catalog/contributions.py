@@ -14,11 +14,9 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.errors import ConflictError, GridDeletedError
 from tdopf.cluster.catalog.grid_store import decode_grid
-from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.cluster.catalog.records import CaseRecord, Contribution, FeederContributions, GridId, GridRecord
-from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, get_prefix_end
+from tdopf.cluster.etcd.messages import Compare, Get, KeyValue
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.forecast_time import format_time
@@ -133,11 +131,10 @@ async def read_contributions(
     """Return the contributions for ``time`` of ``feeders``, by default of all, in the order of their names."""
     prefix = keys.format_contribution_prefix(grid)
     items: Sequence[KeyValue | None]
-    if len(feeders) == 1:
+    if len(feeders) == 1:  # Concurrent requests share this read.
         items = await etcd.get_keys(*(prefix + feeder for feeder in feeders))
     else:
-        traffic_class = TrafficClass.PRIORITY if get_work_class() is WorkClass.PRIORITY else TrafficClass.RANGE_READ
-        (items,) = (await etcd.transact([], [Get(prefix, get_prefix_end(prefix))], traffic_class=traffic_class)).reads
+        items = (await etcd.get_prefix(prefix)).items
     stored = (each for item in items for each in decode_contributions(item))
     return [each for each in stored if each.forecast_time == time and (not feeders or each.feeder in feeders)]
 

@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import Collection, Iterable
 from contextlib import suppress
+from itertools import accumulate
 
 from async_lru import alru_cache
 
@@ -13,6 +14,7 @@ from tdopf.cluster.catalog.records import Contribution, ModelVersion
 from tdopf.cluster.inputs.loader import InputLoader
 from tdopf.cluster.inputs.parser_pool import ParseJob, ParserPool
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS
 from tdopf.cluster.transport.tasks import map_concurrently
@@ -23,6 +25,7 @@ from tdopf.model.element_index import FeederIndex, GridIndex
 # As in "feeder north: ..." and "(feeder 'north', element ...)". A name that this misses is only excluded later.
 _FEEDER_MENTION = re.compile(r"""\bfeeder (?:'([^']+)'|"([^"]+)"|([^\s:,;)]+))""")
 _READ_TIMEOUT_SECONDS = 10.0
+_MAX_PREFETCHED_BYTES = 256 << 20
 _UNREADABLE_REASON = "the storage nodes did not return these rows in time"
 
 
@@ -40,6 +43,7 @@ class ContributionTables:
         self._blobs = blobs
         self._parsers = parsers
         self._load_feeder_indexes = alru_cache(maxsize=1)(self._read_feeder_indexes)
+        self._prefetched_rows: dict[BlobRef, bytes] = {}
         self._load_index = alru_cache(maxsize=8)(self._build_index)
 
     async def validate_table(
@@ -70,19 +74,30 @@ class ContributionTables:
         reply = await self._parsers.parse_table(job)
         return reply.merged_table, reply.warnings, record
 
+    async def prefetch_rows(self, contributions: Collection[Contribution]) -> None:
+        """Keep the rows of ``contributions`` in memory, the newest first, in place of all others."""
+        refs = [each.rows for each in sorted(contributions, key=lambda each: -each.received_at)]
+        sizes = accumulate(ref.size for ref in refs)
+        kept = {ref for ref, size in zip(refs, sizes, strict=True) if size <= _MAX_PREFETCHED_BYTES}
+        self._prefetched_rows = await self._read_blobs(kept)
+
     async def _read_rows(self, contributions: Collection[Contribution]) -> dict[str, FeederRows]:
         """Return those that can be read, by feeder."""
-        rows: dict[str, FeederRows] = {}
+        blobs = await self._read_blobs({each.rows for each in contributions})
+        readable = (each for each in contributions if each.rows in blobs)
+        return {each.feeder: FeederRows(each.feeder, each.row_count, blobs[each.rows]) for each in readable}
 
-        async def read_feeder(contribution: Contribution) -> None:
+    async def _read_blobs(self, refs: set[BlobRef]) -> dict[BlobRef, bytes]:
+        blobs = {ref: self._prefetched_rows[ref] for ref in refs if ref in self._prefetched_rows}
+
+        async def read_blob(ref: BlobRef) -> None:
             with suppress(StorageError):
-                data = await self._blobs.get(contribution.rows)
-                rows[contribution.feeder] = FeederRows(contribution.feeder, contribution.row_count, data)
+                blobs[ref] = await self._blobs.get(ref)
 
         with suppress(TimeoutError):
             async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
-                await map_concurrently(read_feeder, contributions, CONCURRENT_TRANSFERS)
-        return rows
+                await map_concurrently(read_blob, refs - blobs.keys(), CONCURRENT_TRANSFERS)
+        return blobs
 
     async def _read_feeder_indexes(self, version: ModelVersion) -> dict[str, tuple[int, FeederIndex]]:
         manifest = await self._catalog.read_model_manifest(version)

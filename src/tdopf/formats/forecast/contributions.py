@@ -1,6 +1,7 @@
 """Contributions: the forecast rows that an operator sends for its feeders, and their merge into the region's table."""
 
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import cache
 
@@ -10,7 +11,13 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec import Struct
 
-from tdopf.formats.forecast.intervals import OFFSET_COLUMN, assign_keys, clear_source_fillers, merge_cells
+from tdopf.formats.forecast.intervals import (
+    OFFSET_COLUMN,
+    assign_keys,
+    clear_source_fillers,
+    list_advisory_offsets,
+    merge_cells,
+)
 from tdopf.formats.forecast.names import describe_row, resolve_rows
 from tdopf.formats.forecast.reader import parse_forecast_table
 from tdopf.formats.forecast.rules import VALUE_COLUMNS
@@ -23,6 +30,7 @@ from tdopf.model.grid import GridHeader
 from tdopf.model.name_hashing import NOT_FOUND
 from tdopf.model.transmission import TransmissionNetwork
 
+_THREAD_COUNT = 4
 _ROW_GROUP_ROW_COUNT = 1 << 17  # The reader decodes row groups in parallel.
 _STAND_IN_CASE = """
 function mpc = stand_in
@@ -113,22 +121,25 @@ def merge_contributions(
     A contributed row replaces, cell by cell, the row that has the same names and offset, as a later interval's row
     does. Any other is appended, unless ``data`` lacks its offset. Every row of ``data`` keeps its number.
     """
-    parsed, own = parse_forecast_table(data, source), _decode_rows(contributions)
-    region, count = parsed.data, len(parsed.data)
-    names = pa.table({name: _join_names(region[name], own[name]) for name in ("feeder", "element")})
-    rows = resolve_rows(names, index)
-    region_offsets, own_offsets = (np.nan_to_num(_get_values(each, OFFSET_COLUMN)) for each in (region, own))
-    positions = _find_positions(assign_keys(rows, index), region_offsets, own_offsets)
-    is_kept = np.isin(own_offsets, [0.0, *pc.unique(pa.array(region_offsets)).to_pylist()])
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        decoding = executor.submit(_decode_rows, contributions)
+        parsed, own = parse_forecast_table(data, source), decoding.result()
+        region, count = parsed.data, len(parsed.data)
+        used_names = [name for name in VALUE_COLUMNS if _has_values(region, name) or _has_values(own, name)]
+        joins = {name: executor.submit(_join_names, region[name], own[name]) for name in ("feeder", "element")}
+        conversions = executor.map(_convert_values, (region, own), (used_names, used_names))
+        names = pa.table({name: join.result() for name, join in joins.items()})
+        rows = resolve_rows(names, index)
+        (region_offsets, region_cells), (own_offsets, own_cells) = conversions
+    offsets = [0.0, *list_advisory_offsets(region_offsets[region_offsets > 0])]
+    positions = _find_positions(assign_keys(rows, index), offsets, region_offsets, own_offsets)
+    is_kept = np.isin(own_offsets, offsets)
     appended = np.flatnonzero(is_kept & (positions == NOT_FOUND))
     positions[appended] = count + np.arange(len(appended))
 
-    used_names = [name for name in VALUE_COLUMNS if _has_values(region, name) or _has_values(own, name)]
-    own_cells = {name: _get_values(own, name) for name in used_names}
     clear_source_fillers(own_cells, rows.target[count:], index)
     if not is_kept.all():
         own_cells, positions = {name: values[is_kept] for name, values in own_cells.items()}, positions[is_kept]
-    region_cells = {name: _get_values(region, name) for name in used_names}
     cells = merge_cells(region_cells, own_cells, positions, count + len(appended))
 
     merged = pa.concat_tables([names.slice(0, count), names.take(count + appended)])
@@ -150,8 +161,15 @@ def merge_contributions(
     return sink.getvalue().to_pybytes(), parsed.warnings
 
 
-def _get_values(table: pa.Table, name: str) -> FloatArray:
-    return table[name].cast(pa.float64()).to_numpy() if _has_values(table, name) else np.full(len(table), np.nan)
+def _convert_values(table: pa.Table, names: list[str]) -> tuple[FloatArray, dict[str, FloatArray]]:
+    """Return each row's offset, and the columns ``names``. One without values takes no memory."""
+
+    def convert_column(name: str, empty_value: float) -> FloatArray:
+        if not _has_values(table, name):
+            return np.broadcast_to(empty_value, len(table))
+        return table[name].cast(pa.float64()).fill_null(empty_value).to_numpy()
+
+    return convert_column(OFFSET_COLUMN, 0.0), {name: convert_column(name, np.nan) for name in names}
 
 
 def _join_names(first: pa.ChunkedArray, second: pa.ChunkedArray) -> pa.Array:
@@ -165,13 +183,13 @@ def _join_names(first: pa.ChunkedArray, second: pa.ChunkedArray) -> pa.Array:
     return pa.chunked_array(chunks, names_type).unify_dictionaries().combine_chunks()
 
 
-def _find_positions(keys: IntegerArray, region_offsets: FloatArray, own_offsets: FloatArray) -> IntegerArray:
+def _find_positions(
+    keys: IntegerArray, offsets: list[float], region_offsets: FloatArray, own_offsets: FloatArray
+) -> IntegerArray:
     """Return the region's row with the key and offset of each contributed row. ``keys`` has the region's first."""
     region_keys, own_keys = np.split(keys, [len(region_offsets)])
     positions = np.full(len(own_keys), NOT_FOUND, np.int64)
-    for offset in set(pc.unique(pa.array(own_offsets)).to_pylist()) & set(
-        pc.unique(pa.array(region_offsets)).to_pylist()
-    ):
+    for offset in offsets:
         region_rows, own_rows = np.flatnonzero(region_offsets == offset), np.flatnonzero(own_offsets == offset)
         row_by_key = np.full(keys.max() + 1, NOT_FOUND, np.int32)
         row_by_key[region_keys[region_rows]] = region_rows

@@ -19,7 +19,6 @@ from tdopf.api.types import (
     Case,
     detect_table_media_type,
 )
-from tdopf.cluster.catalog.contributions import read_contributions
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, GridDeletedError, NotFoundError
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
@@ -80,7 +79,7 @@ async def submit_forecast(
     plan = await gateway.catalog.plan_submission(record, forecast_time, revision)
     if get_work_class() is WorkClass.PRIORITY and plan.new_revision is not None:
         _pause_background_work(gateway)
-    reading = read_contributions(gateway.context.etcd, grid, forecast_time)
+    reading = gateway.contributions.read_contributions(grid, forecast_time)
     async with _run_concurrently(reading) as contributions, receive_table(gateway, request) as table:
         if plan.existing_cases:  # A repetition is not validated again, because the model may have changed.
             ref = await asyncio.to_thread(compute_blob_ref, table)

@@ -65,6 +65,7 @@ async def contribute_rows(
     for earlier in await store_contributions(gateway.context.etcd, record.id, contributions):
         if earlier.submitted_by != principal.name:
             warnings += (f"feeder {earlier.feeder}: these rows replace those of token {earlier.submitted_by!r}",)
+    gateway.contributions.follow_grid(grid)
     status = _get_unmerged_status(await gateway.catalog.get_grid(record.id), forecast_time)
     if status == "late":
         warnings += (
