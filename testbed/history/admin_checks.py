@@ -39,9 +39,13 @@ def _select_events(events: list[Event], operation: Operation) -> list[Event]:
 
 
 def _list_revocations(events: list[Event]) -> dict[str, list[Event]]:
-    """Return, for each token that was used, the rotations without an overlap to a later token of its scope."""
+    """Return, for each token that was used, the rotations without an overlap to a later token of its scope.
+
+    A named token has its revocations instead. A history uses no name twice.
+    """
     rotations = _select_events(events, Operation.ROTATE_TOKEN)
     issued_after = {rotation.request["token"]: rotation.started for rotation in reversed(rotations)}
+    revocations = _select_events(events, Operation.REVOKE_TOKEN)
     return {
         token: [
             rotation
@@ -50,6 +54,7 @@ def _list_revocations(events: list[Event]) -> dict[str, list[Event]]:
             and rotation.request["overlap_seconds"] == 0
             and issued_after[rotation.request["token"]] > issued_after.get(token, -math.inf)
         ]
+        + [event for event in revocations if event.scope == scope]
         for token, scope in {(event.token, event.scope) for event in events if event.token}
     }
 

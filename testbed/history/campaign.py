@@ -45,6 +45,7 @@ _WORKLOAD_CLASSES = {
     "retention": workloads.RetentionWorkload,
     "deletion": workloads.DeletionWorkload,
     "tokens": workloads.TokenWorkload,
+    "operators": workloads.OperatorWorkload,
     "study_grid": workloads.StudyWorkload,
 }
 # Garbage collection runs during the faults and the backups.
@@ -123,6 +124,7 @@ class _Campaign:
         urls, is_stopped = self._deployment.urls, threading.Event()
         generators = [self._derive_generator(f"probe-{index}") for index in range(len(urls))]
         tokens = cast(workloads.TokenWorkload, self.workloads["tokens"])
+        operators = cast(workloads.OperatorWorkload, self.workloads["operators"])
         clients = self._writers + [
             _Client(partial(tokens.probe_gateway, url, generator), generator)
             for url, generator in zip(urls, generators, strict=True)
@@ -130,6 +132,8 @@ class _Campaign:
         for index, url in enumerate(urls):
             generator = self._derive_generator(f"study-probe-{index}")
             clients.append(_Client(partial(self.studies.probe_gateway, url, generator), generator))
+            generator = self._derive_generator(f"operator-probe-{index}")
+            clients.append(_Client(partial(operators.probe_gateway, url, generator), generator))
         with ExitStack() as stack:
             for workload in self.workloads.values():
                 counts = {"submitter_count": workload.submitter_count, "reader_count": len(urls)}

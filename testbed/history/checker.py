@@ -3,7 +3,7 @@
 from collections import Counter
 from itertools import pairwise
 
-from testbed.history import admin_checks, client_checks, result_checks
+from testbed.history import admin_checks, client_checks, operator_checks, result_checks
 from testbed.history.events import Operation, Phase
 
 
@@ -20,6 +20,7 @@ def iterate_request_checks(all_events, outages=(), clock_tolerance_seconds=2.0):
     """Yield the checks that need neither result files nor audit logs."""
     yield "status_codes", client_checks.check_status_codes(all_events)
     yield "tokens", admin_checks.check_tokens(all_events)
+    yield "isolation", operator_checks.check_isolation(all_events)
     yield "delayed_writes", admin_checks.check_resent_writes(all_events)
     yield "deletion", admin_checks.check_deletions(all_events)
     for incarnation in admin_checks.split_incarnations(all_events):
@@ -27,6 +28,7 @@ def iterate_request_checks(all_events, outages=(), clock_tolerance_seconds=2.0):
         yield "acceptance", client_checks.check_acceptance(cases)
         yield "addition", admin_checks.check_addition(events)
         yield "conflicts", client_checks.check_conflicts(cases)
+        yield "contributions", operator_checks.check_contributions(events, cases)
         yield "deadlines", client_checks.check_deadlines(cases, clock_tolerance_seconds)
         yield "durability", client_checks.check_durability(cases)
         yield "final_status", client_checks.check_final_status(cases)
@@ -46,6 +48,7 @@ def find_violations(history, grid, rounds, outages=(), clock_tolerance_seconds=2
     for incarnation in incarnations:
         checks += [
             ("objective", result_checks.check_objectives(incarnation.cases, incarnations[0].cases)),
+            ("setpoints", operator_checks.check_setpoints(incarnation.cases, history)),
             ("summaries", result_checks.check_summaries(incarnation.cases, history)),
             ("tags", result_checks.check_tags(incarnation.cases, rounds)),
             ("verification", result_checks.check_verification(incarnation.cases, history, grid)),

@@ -9,6 +9,8 @@ from itertools import accumulate
 from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Operation, Phase, join_case_id, split_case_id
 
 _STALE_AFTER_SECONDS = 600.0  # Two default intervals.
+_LATEST_READS = (Operation.READ_LATEST, Operation.READ_SETPOINTS)
+_EMPTY_REPLIES = (Operation.DELETE_GRID, Operation.ROTATE_TOKEN, Operation.CREATE_TOKEN, Operation.REVOKE_TOKEN)
 
 
 class CaseHistory:
@@ -57,7 +59,7 @@ def check_latest_order(events, cases):
     """``latest`` is linearizable: no older than any publication that any client had seen when the read started."""
     get_newest = index_newest_case({case_id: case.final_before for case_id, case in cases.items() if case.is_published})
     for event in events:
-        is_answer = event.operation is Operation.READ_LATEST and event.status_code in (200, 404)
+        is_answer = event.operation in _LATEST_READS and event.status_code in (200, 304, 404)
         if is_answer and event.case_id < (newest := get_newest(event.started)):
             yield f"{event.url} returned latest={event.case_id or None} at {event.started} after {newest} was seen"
     for case_id, case in cases.items():
@@ -177,7 +179,7 @@ def check_stale_flag(events, cases, clock_tolerance_seconds):
     case_ids = list(cases)
     get_newest_submitted = index_newest_case({case_id: case.submitted_after for case_id, case in cases.items()})
     for event in events:
-        if event.operation is not Operation.READ_LATEST or not event.is_success:
+        if event.operation not in _LATEST_READS or not event.is_success:
             continue
         start, stop = (bisect_right(case_ids, key) for key in (event.case_id, get_newest_submitted(event.ended)))
         newer = (cases[case_id] for case_id in case_ids[start:stop])
@@ -225,9 +227,9 @@ def check_outages(cases, outages):
 
 
 def check_status_codes(events):
-    """``check_tokens`` decides whether a 401 is permitted, and ``check_retention`` whether a 410 is."""
+    """``check_tokens`` decides whether a 401 is permitted, ``check_isolation`` a 403, and ``check_retention`` a 410."""
     for event in events:
-        success_codes = (204,) if event.operation in (Operation.DELETE_GRID, Operation.ROTATE_TOKEN) else (200, 202)
-        refusals = (401, 404, 409, 410, 429, 503, *([412] if event.etag else []))
+        success_codes = (204,) if event.operation in _EMPTY_REPLIES else (200, 202)
+        refusals = (401, 404, 409, 410, 429, 503, *([412] if event.etag else []), *([304, 403] if event.feeder else []))
         if event.status_code not in (None, *success_codes, *refusals):
             yield f"{event.operation} of {event.case_id} at {event.started} gave {event.status_code}: {event.body}"

@@ -13,14 +13,17 @@ _OUTCOMES_IN_EACH_MINORITY_FAULT = {
     "retention": {"set_policy 200", "read_file 410", "read_file 200"},
     "deletion": {"delete_grid 204", "read_file 404", "add_grid 200", "status published"},
     "tokens": {"rotate_token 204", "read_latest 401", "read_latest 200", "submit 202"},
+    "operators": {"create_token 204", "contribute 202", "revoke_token 204"}
+    | {f"read_setpoints {each}" for each in (200, 401, 403)},
     "studies": {"create_batch 202", "cancel_batch 200", "submit 409", "withdraw 200", "status published"},
 }
 _OUTCOMES_IN_CAMPAIGN = {
     "corrections": {"withdraw 200", "status withdrawn"},
     "studies": {"status withdrawn"},
-    **{name: {"resend 412"} for name in ("retention", "deletion", "tokens")},
+    **{name: {"resend 412"} for name in ("retention", "deletion", "tokens", "operators")},
 }
 _REVOKED_OPERATIONS = (Operation.READ_FILE, Operation.SUBMIT, Operation.WITHDRAW)
+_REVOKED_OPERATIONS += (Operation.READ_SETPOINTS, Operation.CONTRIBUTE)
 
 
 def _collect_outcomes(events: list[Event]) -> set[str]:
@@ -67,7 +70,7 @@ def find_coverage_gaps(report: CampaignReport) -> Iterator[str]:
     for name, expected in _OUTCOMES_IN_CAMPAIGN.items():
         yield from (f"{name} has no {outcome}" for outcome in sorted(expected - _collect_outcomes(report.events[name])))
 
-    revoked, _ = partition_by_revocation(report.events["tokens"])
+    revoked = [event for name in ("tokens", "operators") for event in partition_by_revocation(report.events[name])[0]]
     refusals = {(event.url, event.operation) for event in revoked if event.status_code == 401}
     for url in report.urls:
         for operation in _REVOKED_OPERATIONS:

@@ -35,6 +35,11 @@ class Operation(StrEnum):
     DELETE_GRID = "delete_grid"
     SET_POLICY = "set_policy"
     ROTATE_TOKEN = "rotate_token"
+    CREATE_TOKEN = "create_token"
+    REVOKE_TOKEN = "revoke_token"
+    CONTRIBUTE = "contribute"
+    READ_SETPOINTS = "read_setpoints"  # A long poll for one feeder's part of the latest result.
+    READ_MERGED_TABLE = "read_merged_table"  # READ_TABLE reads the submitted one.
     CREATE_BATCH = "create_batch"
     READ_BATCH = "read_batch"
     CANCEL_BATCH = "cancel_batch"
@@ -63,9 +68,12 @@ class Event(msgspec.Struct, omit_defaults=True):
     phase: Phase = Phase.LOAD
     token: str = ""  # Empty for the recorder's own token, which is never rotated.
     request: dict[str, Any] = {}  # The JSON body that was sent.
-    scope: str = ""  # Of ``token``; for ROTATE_TOKEN, of the new token.
+    scope: str = ""  # Of ``token``; for ROTATE_TOKEN, of the new token. A named token's is its name.
     batch_id: str = ""  # Only for the operations on a batch, which have no ``case_id``.
     etag: str = ""  # What a write sent as If-Match.
+    feeder: str = ""  # For CONTRIBUTE and READ_SETPOINTS.
+    forecast_time: str = ""  # For CONTRIBUTE, which has no ``case_id``.
+    expected_status: str = ""  # For CONTRIBUTE: merged, or excluded if the rows make the case infeasible.
 
     @property
     def is_success(self):
@@ -74,7 +82,11 @@ class Event(msgspec.Struct, omit_defaults=True):
     @property
     def case_status(self):
         """The status of ``case_id`` that the response implies, if any."""
-        if not self.is_success or not self.case_id or self.operation is Operation.READ_TABLE:
+        if (
+            not self.is_success
+            or not self.case_id
+            or self.operation in (Operation.READ_TABLE, Operation.READ_MERGED_TABLE)
+        ):
             return None
         has_status = self.operation in (Operation.SUBMIT, Operation.WITHDRAW, Operation.READ_STATUS)
         return self.body["status"] if has_status else "published"

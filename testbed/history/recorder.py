@@ -26,6 +26,8 @@ _OVERWRITES = (
     Operation.DELETE_GRID,
     Operation.SET_POLICY,
     Operation.ROTATE_TOKEN,
+    Operation.CREATE_TOKEN,
+    Operation.REVOKE_TOKEN,
     Operation.CANCEL_BATCH,
 )
 _ROUTES = {
@@ -34,7 +36,12 @@ _ROUTES = {
     Operation.READ_BY_TIME: ("GET", "grids/{grid}/results/{time}"),
     Operation.READ_STATUS: ("GET", "grids/{grid}/forecasts/{case_id}"),
     Operation.READ_LATEST: ("GET", "grids/{grid}/latest"),
-    Operation.READ_TABLE: ("GET", "grids/{grid}/forecasts/{case_id}/table"),
+    Operation.READ_TABLE: ("GET", "grids/{grid}/forecasts/{case_id}/table?submitted=true"),
+    Operation.READ_MERGED_TABLE: ("GET", "grids/{grid}/forecasts/{case_id}/table"),
+    Operation.READ_SETPOINTS: ("GET", "grids/{grid}/latest/feeders/{feeder}?wait=0.5"),
+    Operation.CONTRIBUTE: ("PUT", "grids/{grid}/contributions/{forecast_time}"),
+    Operation.CREATE_TOKEN: ("POST", "named-tokens"),
+    Operation.REVOKE_TOKEN: ("POST", "named-tokens/revocations"),
     Operation.READ_INFO: ("GET", "grids/{grid}/results/{time}-r{revision}"),
     Operation.READ_FILE: ("GET", "grids/{grid}/results/{time}-r{revision}/{file_name}"),
     Operation.DELETE_GRID: ("DELETE", "grids/{grid}"),
@@ -62,6 +69,7 @@ class Recorder:
             trust_env=False,
         )
         self._etags = {}  # By the path that gives them. A submission reuses its grid's until it gets 412.
+        self._setpoint_etags = {}  # By gateway.
         self._case_ids = sorted({event.case_id for event in history.read_events()} - {""})
         self.restart_case_ids(max(self._case_ids, default=_FIRST_CASE_ID))
 
@@ -84,17 +92,24 @@ class Recorder:
     def format_route(self, event):
         """Return the method, the path below ``/v1/`` and a submission's query parameters."""
         forecast_time, revision = split_case_id(event.case_id)
-        names = {name: getattr(event, name) for name in ("case_id", "file_name", "scope", "batch_id")}
+        names = {
+            name: getattr(event, name)
+            for name in ("case_id", "file_name", "scope", "batch_id", "feeder", "forecast_time")
+        }
         method, template = _ROUTES[event.operation]
         return method, template.format(grid=self.grid_name, time=forecast_time, revision=revision, **names), {}
 
     def choose_timeout(self, event):
-        return _ROTATION_TIMEOUT_SECONDS if event.operation is Operation.ROTATE_TOKEN else _REQUEST_TIMEOUT_SECONDS
+        is_revocation = event.operation in (Operation.ROTATE_TOKEN, Operation.REVOKE_TOKEN)
+        return _ROTATION_TIMEOUT_SECONDS if is_revocation else _REQUEST_TIMEOUT_SECONDS
 
-    def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, original=None, **fields):
+    def send_request(
+        self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, original=None, is_poll=False, **fields
+    ):
         """Send and record one request. ``fields`` are the event's further fields, such as ``token``.
 
-        ``original`` is the event that ``Operation.RESEND`` repeats.
+        ``original`` is the event that ``Operation.RESEND`` repeats. With ``is_poll``, a read of setpoints waits for
+        others than those of the gateway's last reply.
         """
         event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, **fields)
         event.phase = self.phase
@@ -107,11 +122,13 @@ class Recorder:
         timeout = self.choose_timeout(event)
         if operation is Operation.SUBMIT:
             event.digest = self.history.store_blob(table)
+        if is_poll and url in self._setpoint_etags:
+            headers["If-None-Match"] = self._setpoint_etags[url]
         try:
-            if method != "GET":
+            if method != "GET" and operation is not Operation.CONTRIBUTE:
                 event.etag = event.etag or self._etags.get(etag_path) or self._read_etag(url, etag_path)
                 headers |= {"If-Match": event.etag} if event.etag else {}
-            if operation is Operation.SUBMIT:
+            if operation in (Operation.SUBMIT, Operation.CONTRIBUTE):
                 headers["Content-Type"] = "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"
                 query |= {"deadline": deadline} if deadline else {}
                 response = self._http.request(
@@ -127,12 +144,20 @@ class Recorder:
             event.ended, event.status_code = time.time(), response.status_code
             if event.status_code == 412:
                 self._etags.pop(etag_path, None)
-            if event.is_success and operation in (Operation.READ_TABLE, Operation.READ_FILE):
+            if event.is_success and operation in (
+                Operation.READ_TABLE,
+                Operation.READ_MERGED_TABLE,
+                Operation.READ_FILE,
+            ):
                 event.digest = self.history.store_blob(response.content)
             elif event.status_code != 204:
                 event.body = response.json() if event.is_success else {"error": response.text}
             if event.is_success and operation is Operation.READ_LATEST:
                 event.case_id = join_case_id(event.body["forecast_time"], event.body["revision"])
+            if event.status_code in (200, 304) and operation is Operation.READ_SETPOINTS:
+                forecast_time, revision = (response.headers[f"Tdopf-{name}"] for name in ("Forecast-Time", "Revision"))
+                event.case_id = join_case_id(forecast_time, int(revision))
+                self._setpoint_etags[url] = response.headers["ETag"]
             if event.is_success and operation is Operation.READ_BY_TIME:
                 event.case_id = event.body["case"]["case_id"]
         if event.case_status == "published":
@@ -158,6 +183,8 @@ class Recorder:
         return event
 
     def _format_etag_path(self, operation, scope):
+        if operation in (Operation.CREATE_TOKEN, Operation.REVOKE_TOKEN):
+            return "named-tokens/etag"
         return f"tokens/{scope}" if operation is Operation.ROTATE_TOKEN else f"grids/{self.grid_name}/etag"
 
     def _read_etag(self, url, path):
@@ -223,6 +250,8 @@ class Recorder:
         event = self.wait_for_case(self.retry_request(Operation.READ_STATUS, case_id))
         if event.is_success:
             self.retry_request(Operation.READ_TABLE, case_id)
+        if event.is_success and event.body.get("contribution_count"):
+            self.retry_request(Operation.READ_MERGED_TABLE, case_id, file_name="merged table")
         if event.case_status == "published":
             info = self.retry_request(Operation.READ_INFO, case_id)
             # Some results have further files, such as the initial state, which the verifier needs.

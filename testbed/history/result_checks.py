@@ -24,7 +24,7 @@ def _list_file_names(case):
 def check_verification(cases, history, grid):
     """Each downloaded result passes ``tdopf verify`` against the submitted table. Its digest covers all its files."""
     for case_id, case in cases.items():
-        tables = case.select_successes(Operation.READ_TABLE)
+        tables = case.select_successes(Operation.READ_MERGED_TABLE) or case.select_successes(Operation.READ_TABLE)
         was_read_whole = {event.file_name for event in case.successes} >= set(_list_file_names(case))
         if not case.is_published or not tables or (case.has_expired and not was_read_whole):
             continue

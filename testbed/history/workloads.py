@@ -13,6 +13,7 @@ from testbed.history.local_audit import LocalAudit
 PROGRESS_TIMEOUT_SECONDS = 300.0
 # Later than every allocated time, so that only the token can be the reason to refuse it.
 _REVOKED_CASE_ID = "2025-12-01T00:00:00Z"
+_GOOD_ROW, _BAD_ROW = "load.ld0,0.9,", "limits,,0.01"
 
 
 class Workload:
@@ -230,3 +231,59 @@ class TokenWorkload(Workload):
             self.audit.retry_request(Operation.READ_LATEST, scope=scope, token=token)
         else:
             self._newest_id = self.submit_forecast(scope=scope, token=token).case_id
+
+
+class OperatorWorkload(Workload):
+    """Creates a feeder's token, contributes rows with it, reads its setpoints, and revokes it.
+
+    In some cycles, another feeder contributes rows that make the case infeasible.
+    """
+
+    submitter_count = 0
+
+    def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
+        super().__init__(audit, generator)
+        self._feeder, self._other_feeder = audit.grid.header.feeder_names[:2]
+        self._valid_fields: dict[str, str] = {}
+        self._revoked_fields: list[dict[str, str]] = []
+        # The merge is deterministic, so every later case with these rows has the table of this one.
+        audit.phase = Phase.REFERENCE
+        audit.read_case(self._publish_with_rows({}, has_bad_rows=False))
+        audit.phase = Phase.LOAD
+
+    def run_cycle(self) -> None:
+        audit, fields = self.audit, {"scope": f"operator-{secrets.token_hex(4)}", "token": secrets.token_hex(16)}
+        grant = {"name": fields["scope"], "token": fields["token"], "actions": ["read", "contribute"]}
+        request = {"tokens": [grant | {"grids": [audit.grid_name], "feeders": [self._feeder]}]}
+        creation = audit.retry_request(Operation.CREATE_TOKEN, request=request)
+        self._valid_fields = fields
+        self._publish_with_rows(fields, has_bad_rows=len(self._revoked_fields) % 2 == 0)
+        for feeder in (self._feeder, self._other_feeder):
+            audit.retry_request(Operation.READ_SETPOINTS, feeder=feeder, **fields)
+        audit.retry_request(Operation.READ_SETPOINTS, feeder=self._other_feeder)
+        audit.retry_request(Operation.REVOKE_TOKEN, scope=fields["scope"], request={"names": [fields["scope"]]})
+        self._revoked_fields.append(fields)
+        self.resend_write(creation)
+        audit.retry_request(Operation.READ_SETPOINTS, feeder=self._feeder, **fields)
+
+    def probe_gateway(self, url: str, generator: random.Random) -> None:
+        """Long-poll ``url`` with the newest token, and read and write with a recently revoked one."""
+        self.audit.send_request(url, Operation.READ_SETPOINTS, is_poll=True, feeder=self._feeder, **self._valid_fields)
+        if self._revoked_fields:
+            fields = generator.choice(self._revoked_fields[-2:]) | {"feeder": self._feeder}
+            self.audit.send_request(url, Operation.READ_SETPOINTS, **fields)
+            table = _format_rows(self._feeder, _GOOD_ROW)
+            self.audit.send_request(url, Operation.CONTRIBUTE, table=table, forecast_time=_REVOKED_CASE_ID, **fields)
+
+    def _publish_with_rows(self, fields: dict[str, str], *, has_bad_rows: bool) -> str:
+        audit, case_id = self.audit, self.audit.allocate_case_id()
+        contributions = [(self._feeder, _GOOD_ROW, "merged", fields), (self._other_feeder, _BAD_ROW, "excluded", {})]
+        for feeder, row, status, token_fields in contributions[: 1 + has_bad_rows]:
+            options = {"feeder": feeder, "forecast_time": case_id, "expected_status": status} | token_fields
+            audit.retry_request(Operation.CONTRIBUTE, table=_format_rows(feeder, row), **options)
+        audit.wait_for_case(audit.retry_request(Operation.SUBMIT, case_id, table=audit.tables[0], deadline=600.0))
+        return case_id
+
+
+def _format_rows(feeder: str, row: str) -> bytes:
+    return f"feeder,element,scale,ampacity_scale\n{feeder},{row}\n".encode()

@@ -5,10 +5,16 @@ from types import SimpleNamespace
 
 import pytest
 
+from tdopf.client import Client
 from tdopf.cluster.catalog.contributions import MAX_TIMES_PER_FEEDER, MergeRecord, add_contribution
 from tdopf.cluster.catalog.records import Contribution
-from tdopf.cluster.coordinator.cases.exclusion import compute_attempt_timeout, select_exclusions
+from tdopf.cluster.coordinator.cases.exclusion import TIMEOUT_FAILURE, compute_attempt_timeout, select_exclusions
 from tdopf.cluster.inputs.contributions import find_named_feeders
+from tdopf.formats.forecast.reader import compute_forecast_digest
+from testbed.cluster import start_cluster
+from testbed.patching import patch_nodes
+from testbed.service import encode_forecast, format_interval, publish_forecast, write_grid
+from tests.support.contribution_faults import install_endless_attempts
 
 
 def create_contribution(feeder, minute=0):
@@ -48,3 +54,17 @@ def test_feeder_keeps_a_bounded_count_of_contributions():
     for minute in (*range(30), 29):
         stored = add_contribution(stored, create_contribution("a", minute), grid)
     assert [each.forecast_time.minute for each in stored] == list(range(30 - MAX_TIMES_PER_FEEDER, 30))
+
+
+def test_case_whose_attempt_times_out_is_published_without_its_contributions(tmp_path):
+    with (
+        patch_nodes(tmp_path, install_endless_attempts),
+        start_cluster(tmp_path / "cluster", worker_count=1) as cluster,
+        Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "grid"))
+        client.contribute_rows("grid", b"feeder,element,scale\nradial,load.*,0.5\n", format_interval(0))
+        result = publish_forecast(client, "grid", 0)
+        assert result.summary.forecast_digest == compute_forecast_digest(encode_forecast())
+        reply = client.list_contributions("grid", "latest")
+        assert ([each.status for each in reply.contributions], reply.failures) == (["excluded"], (TIMEOUT_FAILURE,))

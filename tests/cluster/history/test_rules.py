@@ -339,3 +339,56 @@ def test_parts_of_a_campaign_inject_each_fault_once_and_each_has_an_outage(scena
     parts = [dataclasses.replace(scenario, part_index=index, part_count=2).select_faults() for index in range(2)]
     assert sorted(name for part in parts for name in part) == sorted(scenario.select_faults())
     assert all(part.keys() & MAJORITY_FAULTS.keys() for part in parts)
+
+
+OPERATOR = {"token": "secret", "scope": "north", "feeder": "f1"}
+
+
+@pytest.fixture
+def operator_history(history):
+    request = {"tokens": [{"name": "north", "token": "secret", "feeders": ["f1"]}]}
+    history.add_event(Operation.CREATE_TOKEN, 204, request=request)
+    return history
+
+
+def read_setpoints(history, status_code, case_id=SECOND, contribution=None, **fields):
+    body = {"feeder": "f1", "stale": False, "contribution": contribution}
+    case_id = case_id if status_code in (200, 304) else ""
+    history.add_event(Operation.READ_SETPOINTS, status_code, case_id, body=body, **OPERATOR | fields)
+
+
+@pytest.mark.parametrize(
+    ("revoked_name", "status_code", "expected"),
+    [("north", 401, set()), ("north", 200, {"tokens"}), ("south", 200, set()), ("south", 401, {"tokens"})],
+)
+def test_revocation_ends_only_its_named_token(operator_history, revoked_name, status_code, expected):
+    operator_history.add_event(Operation.REVOKE_TOKEN, 204, scope=revoked_name)
+    read_setpoints(operator_history, status_code)
+    assert operator_history.find_violated_rules() == expected
+
+
+@pytest.mark.parametrize(
+    ("feeder", "status_code", "is_violation"), [("f2", 403, False), ("f2", 200, True), ("f1", 403, True)]
+)
+def test_operator_reads_only_its_own_feeder(operator_history, feeder, status_code, is_violation):
+    read_setpoints(operator_history, status_code, feeder=feeder)
+    assert operator_history.find_violated_rules() == ({"isolation"} if is_violation else set())
+
+
+@pytest.mark.parametrize("status_code", [200, 304])
+def test_operator_reads_no_outdated_setpoints(operator_history, status_code):
+    read_setpoints(operator_history, status_code, FIRST)
+    assert operator_history.find_violated_rules() == {"latest_order"}
+
+
+@pytest.mark.parametrize(
+    ("status_code", "status", "is_violation"),
+    [(202, "merged", False), (202, None, True), (202, "excluded", True), (503, None, False), (403, "merged", True)],
+)
+def test_acknowledged_rows_are_merged(operator_history, status_code, status, is_violation):
+    operator_history.add_event(
+        Operation.CONTRIBUTE, status_code, forecast_time=THIRD, expected_status="merged", **OPERATOR
+    )
+    operator_history.publish_case(THIRD)
+    read_setpoints(operator_history, 200, THIRD, status)
+    assert ("contributions" in operator_history.find_violated_rules()) == is_violation

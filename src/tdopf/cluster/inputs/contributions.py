@@ -24,7 +24,7 @@ from tdopf.model.element_index import FeederIndex, GridIndex
 
 # As in "feeder north: ..." and "(feeder 'north', element ...)". A name that this misses is only excluded later.
 _FEEDER_MENTION = re.compile(r"""\bfeeder (?:'([^']+)'|"([^"]+)"|([^\s:,;)]+))""")
-_READ_TIMEOUT_SECONDS = 10.0
+_READ_TIMEOUT_SECONDS = 5.0
 _MAX_PREFETCHED_BYTES = 256 << 20
 _UNREADABLE_REASON = "the storage nodes did not return these rows in time"
 
@@ -83,7 +83,10 @@ class ContributionTables:
 
     async def _read_rows(self, contributions: Collection[Contribution]) -> dict[str, FeederRows]:
         """Return those that can be read, by feeder."""
-        blobs = await self._read_blobs({each.rows for each in contributions})
+        refs = {each.rows for each in contributions}
+        if missing := refs - (blobs := await self._read_blobs(refs)).keys():
+            await self._blobs.check_writable()  # A node that is cut off leaves the forecast to another.
+            blobs |= await self._read_blobs(missing)
         readable = (each for each in contributions if each.rows in blobs)
         return {each.feeder: FeederRows(each.feeder, each.row_count, blobs[each.rows]) for each in readable}
 
