@@ -1,6 +1,7 @@
 """The named tokens. One record holds them all, and has a generation and a counter like the rotation of a scope.
 
-The record is too large to read for every request, so a second key repeats its generation. See journal/named-tokens.md.
+The record is too large to read for every request, so a second key repeats its generation.
+See journal/decisions/named-tokens.md.
 """
 
 from collections.abc import Callable, Collection, Mapping

@@ -1,4 +1,4 @@
-"""Validates the rows that operators contribute, and merges them into a forecast. See journal/contributions.md."""
+"""Validates operators' rows, and merges them into a forecast. See journal/decisions/contributions.md."""
 
 import asyncio
 import re
