@@ -123,6 +123,8 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The gateway](decisions/gateway.md)
 - [One mechanism for leaving a gateway](decisions/client-failover.md)
 - [Corrections, withdrawals, deletion and token rotation](decisions/undo.md)
+- [Named tokens](decisions/named-tokens.md)
+- [Operators' contributions](decisions/contributions.md)
 - [Backup and restore](decisions/backup.md)
 - [Upgrading one host at a time, and a worker that raises](decisions/rolling-upgrades.md)
 - [The web page's state, and the monitoring files](decisions/web-page.md)
