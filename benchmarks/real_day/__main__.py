@@ -59,6 +59,7 @@ class Sample:
     lacks_plan: bool = False  # It has advisory intervals, but was published without a plan.
     stored_mwh: float = 0.0  # In all batteries, after the interval.
     is_lead_in: bool = False  # It only leads to the measured intervals.
+    follows_trip: bool = False  # An outage begins with it, which no earlier forecast has announced.
 
     @property
     def latency_seconds(self) -> float:
@@ -124,6 +125,7 @@ def run_intervals(
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
             sample.lacks_plan = sample.summary.get("look_ahead_minutes", 0) < look_ahead_minutes
             day.advance_storage(outcome.files["ders.parquet"])
+        sample.follows_trip = day.has_new_outage(index)
         sample.stored_mwh, sample.is_lead_in = day.stored_kwh.sum() / 1e3, index < indices.start
         print(format_sample(sample), flush=True)
         yield sample
@@ -166,6 +168,8 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
     for kind, group in (("warm", warm), ("cold", cold)):
         report[f"{kind} latency, s"] = summarize_values(sample.latency_seconds for sample in group)
         report[f"{kind} iterations"] = summarize_values(sample.iteration_count for sample in group)
+    if trips := [sample for sample in warm if sample.follows_trip]:
+        report["warm latency after a trip, s"] = {sample.time: sample.latency_seconds for sample in trips}
     for phase in dict.fromkeys(phase for sample in warm for phase in sample.phase_seconds):
         seconds = (sample.phase_seconds[phase] for sample in warm if phase in sample.phase_seconds)
         report[f"warm phase: {phase}, s"] = summarize_values(seconds)

@@ -112,6 +112,9 @@ class RealDay:
             {"feeder": feeders, "element": "pvsystem.*", "scale": feeder_irradiance},
         )
 
+    def has_new_outage(self, index):
+        return any(start == index % INTERVAL_COUNT for start, _ in self._basis.outages.values())
+
     def advance_storage(self, ders_file):
         """Run the batteries for one interval at the setpoints in ``ders_file``, the bytes of a ders.parquet."""
         ders = pd.read_parquet(io.BytesIO(ders_file), filters=[("element", "==", BATTERY_ELEMENT)])

@@ -13,6 +13,7 @@ from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.plan import PlanFailure, PlanFailureCause
 from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead.time_budget import TimeBudget
 from testbed.service import format_interval, run_tdopf
 from tests.support.engine_results import read_grid
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
@@ -162,25 +163,31 @@ def require_surplus(*arguments, solve_plan=policy.solve_plan, **options):
 
 
 @pytest.mark.parametrize(
-    ("solve_plan", "reason"),
+    ("fault", "reason"),
     [
         (fail_to_converge, "did not converge"),
         (raise_error, "ZeroDivisionError"),
         (require_surplus, "the binding interval failed: infeasible"),
-        (None, "the plan was not ready within 36 s"),
+        (TimeBudget(90.0), "the plan was not ready within 36 s"),
+        (TimeBudget(start_count=2), "the case was interrupted 2 times"),
     ],
 )
-def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkeypatch, solve_plan, reason):
-    if solve_plan:
-        monkeypatch.setattr(policy, "solve_plan", solve_plan)
-    else:
+def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkeypatch, fault, reason):
+    if isinstance(fault, TimeBudget):
         monkeypatch.setattr(policy, "monotonic", count(0, 20).__next__)
-        monkeypatch.setattr(solve, "execute_case", lambda *arguments: policy.execute_case(*arguments, 90.0))
+        monkeypatch.setattr(solve, "TimeBudget", lambda: fault)
+    else:
+        monkeypatch.setattr(policy, "solve_plan", fault)
     files = solve_rows(ramped_grid, PEAK)
     assert read_column(files, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
     (warning,) = read_summary(files)["warnings"]
     assert warning.startswith(policy.FALLBACK_WARNING) and reason in warning
     assert read_summary(files)["look_ahead_minutes"] == 0 and "plan.parquet" not in files
+
+
+def test_plan_leaves_time_for_a_slow_binding_solve():
+    assert [TimeBudget(90.0).compute_plan_limit(seconds) for seconds in (5, 35, 50)] == [36, 20, 0]
+    assert [TimeBudget(90.0).permits_second_solve(seconds, 20) for seconds in (50, 51)] == [True, False]
 
 
 def test_range_that_would_shed_load_is_dropped(tmp_path, monkeypatch):

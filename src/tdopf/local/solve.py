@@ -3,6 +3,7 @@
 import itertools
 import time
 from collections.abc import Callable, Coroutine
+from contextlib import nullcontext
 from datetime import datetime
 from functools import cached_property
 from typing import Any, TypeVar
@@ -19,6 +20,7 @@ from tdopf.model.grid import Grid
 from tdopf.results.lifecycle import Case, CaseIdentity, derive_initial_state, record_elapsed_time
 from tdopf.results.look_ahead.policy import PathObserver, PlanState, SolvedCase, execute_case
 from tdopf.results.look_ahead.reduction import ReducedFeeder
+from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.results.screening import ScreeningPool
 from tdopf.solver.interface import IterationReport
@@ -71,7 +73,9 @@ class LocalSolver(LocalPool):
         state = resolve_initial_state(self.index, initial_state) if initial_state else None
         forecast, executor = forecast or create_empty_forecast(header), _Executor(self, observe_iteration)
         previous = self.plan_state if self.warm_start else None
-        self.plan_state = _run_to_completion(execute_case(executor, self.index, forecast, state, identity, previous))
+        self.plan_state = _run_to_completion(
+            execute_case(executor, self.index, forecast, state, identity, previous, TimeBudget())
+        )
         self.broadcast_call("adopt_warm_starts", executor.solve_id)
         self.warm_start, self.initial_state = executor.warm_start, derive_initial_state(header.settings, executor.files)
         self._origin_time = case_time
@@ -94,6 +98,9 @@ class _Executor:
 
     def start_planning(self) -> None:
         pass
+
+    def limit_time(self, seconds: float) -> nullcontext[None]:
+        return nullcontext()
 
     def check_continuation(self) -> None:
         pass

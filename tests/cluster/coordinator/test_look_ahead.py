@@ -14,7 +14,7 @@ from testbed.cluster import start_cluster, wait_until
 from testbed.patching import activate_switch, patch_nodes
 from testbed.service import format_interval, open_http, run_tdopf, write_grid
 from testbed.solving_cluster import get_leader, wait_until_replicated
-from tests.support.plan_faults import FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE, install_plan_faults
+from tests.support.plan_faults import FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE, TIMEOUT_SWITCH, install_plan_faults
 from tests.support.two_bus_grid import read_two_bus_grid
 
 # gen.2 offers less later, but has to ramp toward that now.
@@ -114,9 +114,16 @@ def test_failed_plan_is_reported_and_loses_no_interval(cluster, client, grid, sw
     assert read_metric(cluster, "latest_plan_fallback", grid) == 0
 
 
+def test_case_does_not_wait_for_a_plan_that_hangs(client, grid, switch_directory):
+    with activate_switch(switch_directory, PAUSE_SWITCH), activate_switch(switch_directory, TIMEOUT_SWITCH):
+        summary = wait_for_result(client, submit_table(client, grid, 0)).summary
+    assert summary.look_ahead_minutes == 0 and "the plan was not ready" in " ".join(summary.warnings)
+
+
 def test_new_leader_repeats_the_plan_of_a_killed_one(cluster, client, grid, switch_directory):
     first = wait_for_result(client, submit_table(client, grid, 0))
     wait_until_replicated(cluster, grid)
+    (switch_directory / STARTED_FILE).unlink(missing_ok=True)
     with activate_switch(switch_directory, PAUSE_SWITCH):
         case = submit_table(client, grid, 1)
         wait_until((switch_directory / STARTED_FILE).exists)

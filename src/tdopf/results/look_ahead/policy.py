@@ -8,9 +8,9 @@
 import hashlib
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, replace
 from functools import partial
-from math import inf
 from time import monotonic
 from typing import Protocol, TypeVar
 
@@ -28,6 +28,7 @@ from tdopf.results.lifecycle import Case, CaseIdentity, create_case
 from tdopf.results.look_ahead.horizon import ExactFeeders, build_horizon, list_offsets, record_exact_feeders
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.look_ahead.tables import build_term_rows, encode_plan, list_der_batteries
+from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.screening import ScreeningPool
 from tdopf.results.security import CaseScreening
@@ -40,9 +41,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 FALLBACK_WARNING = "the case is solved without its look-ahead plan"
-# Of the time that remains when a case starts. The plan must end within the first. After the second, a binding solve
-# with a failed run is abandoned, so that the solve without the plan still has time.
-_PLAN_TIME_FRACTION, _BINDING_TIME_FRACTION = 0.4, 0.6
+_SECURITY_TIME_FACTOR = 1.5  # A secured solve is expected to take this multiple of the preliminary one's time.
 _POWER_TOLERANCE_MW = 1e-2
 
 # It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
@@ -55,6 +54,7 @@ class PlanState:
 
     exact_feeders: ExactFeeders | None = None
     warm_start: bytes | None = None
+    solve_seconds: float = 0.0  # Of its binding solve, unless that was cold.
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +74,9 @@ class CaseExecutor(Protocol):
 
     def start_planning(self) -> None:
         """Count the time until the next ``solve_binding`` as the plan's."""
+
+    def limit_time(self, seconds: float) -> AbstractAsyncContextManager[object]:
+        """Raise ``TimeoutError`` if the block still waits after ``seconds``, even for a computation."""
 
     def check_continuation(self) -> None:
         """Within ``compute``: pause for more urgent work, or raise if the case has ended."""
@@ -105,7 +108,7 @@ async def execute_case(
     state: InitialState | None,
     identity: CaseIdentity,
     previous: PlanState | None,
-    remaining_seconds: float = inf,
+    budget: TimeBudget,
 ) -> PlanState | None:
     """End with a successful ``executor.solve_binding``, or raise the error of the case without a plan.
 
@@ -118,7 +121,8 @@ async def execute_case(
     if not forecast.advisory or case.plan_terms:
         await executor.solve_binding(case, None)
         return None
-    planner = _Planner(executor, index, forecast, state, case, previous or PlanState(), started, remaining_seconds)
+    previous = previous or PlanState()
+    planner = _Planner(executor, index, forecast, state, case, previous, started, budget, previous.solve_seconds)
     try:
         solved = await planner.solve_with_plan()
     except Exception as error:
@@ -139,22 +143,32 @@ class _Planner:
     _case: Case  # Without a plan.
     _previous: PlanState
     _started: float
-    _remaining_seconds: float
+    _budget: TimeBudget
+    _solve_seconds: float  # The expected duration of a binding solve.
     _reduced: Sequence[ReducedFeeder] = ()
     _warm_start: bytes | None = None
 
     async def solve_with_plan(self) -> SolvedCase:
-        executor, case = self._executor, self._case
+        executor, budget = self._executor, self._budget
+        if not budget.permits_plan():
+            raise _NoPlanError(f"the case was interrupted {budget.start_count} times")
         executor.start_planning()
-        exact = await self._reduce_feeders() if case.header.feeder_names else None
-        horizon, plan = await executor.compute(partial(self._solve_plan, exact))
+        try:
+            async with executor.limit_time(
+                budget.compute_plan_timeout(self._solve_seconds) - self._get_elapsed_seconds()
+            ):
+                exact = await self._reduce_feeders() if self._case.header.feeder_names else None
+                horizon, plan = await executor.compute(partial(self._solve_plan, exact))
+        except TimeoutError:
+            raise self._create_late_error() from None
         self._warm_start = plan.warm_start
         try:
             planned = await executor.compute(partial(self._add_plan, horizon, plan, has_ranges=True))
-            solved = await executor.solve_binding(planned, self._check_binding_time)
-            if _may_shed_for_ranges(planned, solved.master, plan):
+            solved = await self._solve_binding(planned, self._check_binding_time)
+            has_time = budget.permits_second_solve(self._get_elapsed_seconds(), self._solve_seconds)
+            if has_time and _may_shed_for_ranges(planned, solved.master, plan):
                 planned = await executor.compute(partial(self._add_plan, horizon, plan, has_ranges=False))
-                solved = await executor.solve_binding(planned, self._check_binding_time)
+                solved = await self._solve_binding(planned, self._check_binding_time)
         except SolveError as error:
             raise _NoPlanError(f"with its ranges and offers, the binding interval failed: {error}") from error
         return solved
@@ -165,10 +179,17 @@ class _Planner:
         case = await self._executor.compute(
             partial(self._create_case, replace(self._forecast, warnings=warnings), rows)
         )
-        return await self._executor.solve_binding(case, None)
+        return await self._solve_binding(case, None)
 
     def record_state(self, solved: SolvedCase) -> PlanState:
-        return PlanState(self._record_feeders(solved), self._warm_start or self._previous.warm_start)
+        solve_seconds = self._solve_seconds if solved.master.statistics.warm_started else 0.0
+        return PlanState(self._record_feeders(solved), self._warm_start or self._previous.warm_start, solve_seconds)
+
+    async def _solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
+        started = monotonic()
+        solved = await self._executor.solve_binding(case, observe_path)
+        self._solve_seconds = monotonic() - started
+        return solved
 
     def _record_feeders(self, solved: SolvedCase) -> ExactFeeders | None:
         if not self._reduced:
@@ -185,10 +206,12 @@ class _Planner:
         # Security moves the feeders little, and would take most of this solve's time.
         header = replace(case.header, settings=replace(case.header.settings, security=None))
         solved = await executor.solve_preliminary(replace(case, header=header), self._check_plan_time)
+        self._solve_seconds = self._get_elapsed_seconds() * (_SECURITY_TIME_FACTOR if case.screening else 1.0)
         await self._reduce_at_voltages(case.get_bus_voltages(solved.master))
         return await executor.compute(partial(self._record_feeders, solved))
 
     async def _reduce_at_voltages(self, voltage_pu: FloatArray) -> None:
+        self._check_plan_time(None)
         overrides = join_advisory_overrides(self._case.forecast)
         self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
 
@@ -222,13 +245,21 @@ class _Planner:
         state = replace_plan_rows(self._index, self._state, rows)
         return create_case(self._case.header, forecast, state, self._case.identity)
 
+    def _get_elapsed_seconds(self) -> float:
+        return monotonic() - self._started
+
+    def _create_late_error(self) -> SolveError:
+        return _NoPlanError(
+            f"the plan was not ready within {self._budget.compute_plan_limit(self._solve_seconds):.3g} s"
+        )
+
     def _check_plan_time(self, _: SolvePath | None) -> None:
-        if monotonic() - self._started > (limit_seconds := _PLAN_TIME_FRACTION * self._remaining_seconds):
-            raise _NoPlanError(f"the plan was not ready within {max(limit_seconds, 0):.3g} s")
+        if self._get_elapsed_seconds() > self._budget.compute_plan_limit(self._solve_seconds):
+            raise self._create_late_error()
 
     def _check_binding_time(self, path: SolvePath) -> None:
-        is_late = monotonic() - self._started > _BINDING_TIME_FRACTION * self._remaining_seconds
-        if is_late and any(entry.outcome is Outcome.FAILED for entry in path.entries):
+        has_failed = any(entry.outcome is Outcome.FAILED for entry in path.entries)
+        if has_failed and not self._budget.permits_failed_run(self._get_elapsed_seconds()):
             raise _NoPlanError("a run has failed, and the deadline is near")
 
 

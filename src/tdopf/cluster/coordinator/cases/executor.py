@@ -121,6 +121,9 @@ class ClusterExecutor:
     def start_planning(self) -> None:
         self._progress.start_phase(PLAN_PHASE)
 
+    def limit_time(self, seconds: float) -> asyncio.Timeout:
+        return asyncio.timeout(seconds)
+
     def check_continuation(self) -> None:
         if self._is_closed:
             raise asyncio.CancelledError

@@ -14,6 +14,7 @@ from tdopf.cluster.catalog.errors import (
 )
 from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
+from tdopf.cluster.coordinator.cases.exclusion import compute_attempt_timeout
 from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS, ClusterExecutor
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -39,6 +40,7 @@ from tdopf.model.forecast_time import format_time
 from tdopf.model.security_status import SecurityStatus
 from tdopf.results.lifecycle import CaseIdentity
 from tdopf.results.look_ahead.policy import FALLBACK_WARNING, PlanState, execute_case
+from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.warnings import get_shedding_description
 from tdopf.solver.interface import InfeasibleError, SolveError
 
@@ -138,10 +140,12 @@ class CaseRunner:
             self._services, self._owner, progress, self._grid, case, model, warm_state, stored_state
         )
         previous = None if must_start_cold(case) else warm_state.plan
-        remaining_seconds = min(case.received_at - CLUSTER_CLOCK.get_time(), 0.0) + case.deadline_seconds
+        now = CLUSTER_CLOCK.get_time()
+        remaining_seconds = min(case.received_at - now, 0.0) + case.deadline_seconds
+        budget = TimeBudget(compute_attempt_timeout(self._grid, case, now) or remaining_seconds, case.start_count)
         with closing(executor):
             plan_state = await execute_case(
-                executor, model.index, loaded.forecast, initial_state, identity, previous, remaining_seconds
+                executor, model.index, loaded.forecast, initial_state, identity, previous, budget
             )
         await self._commit_result(executor, plan_state)
 
