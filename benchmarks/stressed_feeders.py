@@ -1,6 +1,6 @@
-"""Check the rules of emergency limits and of a feeder's shed load on seeded grids of three buses.
+"""Check the rules of emergency limits and of a feeder's shed load on small seeded grids.
 
-    python -m benchmarks.stressed_feeders --seeds 0 200
+    python -m benchmarks.stressed_feeders --seeds 0 200 [--pockets]
     python -m benchmarks.stressed_feeders --release OTHER_CHECKOUT/.venv/bin/python
 
 Each seed is solved with and without its shortage, each with and without [shortage]. A variant without emergency limits
@@ -25,7 +25,7 @@ from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import SolveError
 from tdopf.solver.warmup import load_kernels
 from testbed.oracle.monolithic import IpoptError, solve_monolithic_grid
-from testbed.stressed_feeders import EMERGENCY_LIMITS, create_stressed_case
+from testbed.stressed_feeders import EMERGENCY_LIMITS, create_pocket_case, create_stressed_case
 
 _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN, _COST_TOLERANCE = 0.005, 0.03, 1e-5
 
@@ -62,8 +62,8 @@ def list_deepened_excesses(case, ordinary, short):
             yield f"the shortage takes {limit} of {feeder} from {before:.4f} to {excess:.4f} beyond its emergency limit"
 
 
-def check_rules(root, seed, release):
-    case, outcomes, findings = create_stressed_case(seed), {}, []
+def check_rules(root, case, release):
+    outcomes, findings = {}, []
     for is_short in (False, True):
         write_grid = partial(case.write_grid, is_short=is_short, emergency_limits=EMERGENCY_LIMITS)
         name = "short" if is_short else "ample"
@@ -110,9 +110,12 @@ def compare_with_oracle(root, seed):
     return [f"healthy: the cost is {gap:.2e} above Ipopt's"] if gap > _COST_TOLERANCE else [], iterations
 
 
-def check_seed(seed, release):
+def check_seed(seed, release, has_pocket):
     with tempfile.TemporaryDirectory() as directory:
-        first, second = check_rules(Path(directory), seed, release), compare_with_oracle(Path(directory), seed)
+        if has_pocket:
+            return check_rules(Path(directory), create_pocket_case(seed), release)
+        first = check_rules(Path(directory), create_stressed_case(seed), release)
+        second = compare_with_oracle(Path(directory), seed)
     return first[0] + second[0], first[1] + second[1]
 
 
@@ -120,12 +123,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 100), metavar=("START", "END"))
     parser.add_argument("--release", help="the Python of another version, which solves each case that fails")
+    parser.add_argument("--pockets", action="store_true", help="up to eight buses with distant congestion; no Ipopt")
     parser.add_argument("--processes", type=int)
     arguments, iterations, failure_count = parser.parse_args(), [], 0
     load_kernels()
     with ProcessPoolExecutor(arguments.processes) as executor:
         seeds = range(*arguments.seeds)
-        results = executor.map(partial(check_seed, release=arguments.release), seeds)
+        results = executor.map(partial(check_seed, release=arguments.release, has_pocket=arguments.pockets), seeds)
         for seed, (findings, counts) in zip(seeds, results, strict=True):
             iterations, failure_count = iterations + counts, failure_count + bool(findings)
             for finding in findings:

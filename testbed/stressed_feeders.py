@@ -1,4 +1,4 @@
-"""Seeded grids of three buses whose feeders are near or beyond their emergency limits."""
+"""Seeded grids of three to eight buses whose feeders are near or beyond their emergency limits."""
 
 from dataclasses import dataclass
 
@@ -37,18 +37,74 @@ class StressedCase:
 
     def write_grid(self, directory, *, is_short, **settings):
         """Unless ``is_short``, the generator and the branches are unlimited."""
-        directory.mkdir(parents=True, exist_ok=True)
         capacity_mw, rating_mva = (self.capacity_mw, self.rating_mva) if is_short else (_UNLIMITED_MW, 0)
         network = _TRANSMISSION.format(
             *self.bus_mw, *self.resistance_pu, capacity_mw=capacity_mw, rating_mva=rating_mva
         )
-        (directory / "case.m").write_text(network)
-        rows = []
-        for index, (model, bus) in enumerate(zip(self.feeder_models, self.feeder_buses, strict=True)):
-            (directory / f"f{index}.dss").write_text(model)
-            rows.append({"feeder": f"f{index}", "bus": bus, "model": f"f{index}.dss"})
-        write_grid_directory(directory, "case.m", rows, optimize_discrete_controls=True, max_tap_moves=32, **settings)
-        return directory
+        return _write_case(directory, network, self, settings)
+
+
+@dataclass(frozen=True)
+class PocketCase:
+    """The last bus is a pocket behind one branch. Its load falls with its voltage, which the other feeders share."""
+
+    feeder_models: list[str]
+    feeder_buses: list[int]
+    feeder_mw: np.ndarray
+    bus_mw: np.ndarray
+    generator_mvar: dict[int, float]  # By bus number. Only bus 1 has much active power.
+    branches: list[tuple[int, int, float, float]]  # Two bus numbers, the resistance and the reactance.
+    rating_mva: float
+
+    def write_grid(self, directory, *, is_short, **settings):
+        """Unless ``is_short``, the pocket's branch is unlimited."""
+        generators, pocket = self.generator_mvar, len(self.bus_mw)
+        tables = {
+            "bus": [
+                f"{bus} {3 if bus == 1 else 1} {load_mw} 0 0 0 1 1 0 138 1 {1.05 if bus in generators else 1.1} 0.85"
+                for bus, load_mw in enumerate(self.bus_mw, 1)
+            ],
+            "gen": [
+                f"{bus} 0 0 {q} {-q} 1 100 1 {_UNLIMITED_MW if bus == 1 else 5} 0" for bus, q in generators.items()
+            ],
+            "branch": [
+                f"{start} {end} {r} {x} 0 {self.rating_mva * is_short * (end == pocket)} 0 0 0 0 1 -360 360"
+                for start, end, r, x in self.branches
+            ],
+            "gencost": ["2 0 0 2 30 0"] * len(generators),
+        }
+        network = "".join(f"mpc.{name} = [{'; '.join(rows)}];\n" for name, rows in tables.items())
+        return _write_case(directory, f"mpc.version = '2';\nmpc.baseMVA = 100;\n{network}", self, settings)
+
+
+def _write_case(directory, network, case, settings):
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "case.m").write_text(network)
+    rows = []
+    for index, (model, bus) in enumerate(zip(case.feeder_models, case.feeder_buses, strict=True)):
+        (directory / f"f{index}.dss").write_text(model)
+        rows.append({"feeder": f"f{index}", "bus": bus, "model": f"f{index}.dss"})
+    write_grid_directory(directory, "case.m", rows, optimize_discrete_controls=True, max_tap_moves=32, **settings)
+    return directory
+
+
+def create_pocket_case(seed):
+    rng = np.random.default_rng(seed)
+    bus_count = int(rng.integers(4, 9))
+    further_generators = [bus for bus in range(2, bus_count) if rng.random() < 0.2]
+    generator_mvar = {1: 300} | {bus: float(rng.choice([10, 100])) for bus in further_generators}
+    ends = [(int(rng.integers(max(1, bus - 2), bus)), bus) for bus in range(2, bus_count + 1)]
+    if rng.random() < 0.4 and bus_count > 4:
+        ends.append((1, int(rng.integers(3, bus_count))))
+    branches = [(*pair, round(rng.uniform(0, 0.012), 4), round(rng.uniform(0.01, 0.06), 4)) for pair in ends]
+    bus_mw = (rng.uniform(2, 20, bus_count) * (rng.random(bus_count) < 0.6)).round(1)
+    bus_mw[-1], outside_count = 10, int(rng.integers(1, 4))
+    feeder_mw = np.append(10 ** rng.uniform(-1.6, 1, outside_count), rng.uniform(8, 25))
+    buses = [*rng.integers(1, bus_count, outside_count).tolist(), bus_count]
+    models = [_format_feeder(rng, load_mw, is_healthy=False) for load_mw in feeder_mw[:-1]]
+    models.append(_format_feeder(rng, feeder_mw[-1], is_healthy=True).replace("model=1", "model=2"))
+    rating_mva = round(rng.uniform(0.75, 1.0) * (bus_mw[-1] + feeder_mw[-1]), 2)
+    return PocketCase(models, buses, feeder_mw, bus_mw, generator_mvar, branches, rating_mva)
 
 
 def create_stressed_case(seed, *, is_healthy=False):

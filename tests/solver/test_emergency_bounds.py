@@ -169,8 +169,17 @@ def create_shared_bus_grid(directory, feeders, resistance_pu=0.0, **settings):
     return read_grid_directory(directory, process_count=1)
 
 
-@pytest.mark.parametrize("settings", SHORTAGES[:2])
-def test_shortage_keeps_a_feeder_within_the_limit_that_it_meets_only_above_1_pu(tmp_path, settings):
+@pytest.mark.parametrize(
+    ("settings", "ranges_mw"),
+    [
+        (SHORTAGES[0], {80: (0.9, 1.3), 81: (1.9, 2.3), 85: (5.9, 6.3)}),
+        # The weak feeder sheds a part of its 0.3 MW, so that the bus voltage can fall until the load is served.
+        # At 85 MW, only the higher price takes the large feeder from its normal limit to its emergency limit.
+        (SHORTAGES[1], {80: (0.06, 0.08), 81: (0.12, 0.13), 85: (1.5, 3.4)}),
+        (SHORTAGES[2], {80: (0.06, 0.08), 81: (0.12, 0.13), 85: (1.5, 1.6)}),
+    ],
+)
+def test_shortage_keeps_a_feeder_within_the_limit_that_it_meets_only_above_1_pu(tmp_path, settings, ranges_mw):
     """A lower bus voltage would reduce the draw of its large neighbour."""
     feeders = {
         "weak": {"commands": "Edit Load.town kw=300 kvar=50", "ohms": 60},
@@ -178,11 +187,10 @@ def test_shortage_keeps_a_feeder_within_the_limit_that_it_meets_only_above_1_pu(
     }
     with LocalSolver(create_shared_bus_grid(tmp_path, feeders, **settings), 1) as solver:
         assert not any(row["exceeds_emergency"] for row in read_rows(solve_load(solver, 50)[0]))
-        for load_mw, warm_start in itertools.product((80, 81, 85), (solver.warm_start, None)):
+        for load_mw, warm_start in itertools.product(ranges_mw, (solver.warm_start, None)):
             solver.warm_start = warm_start
             files, deficit_mw = solve_load(solver, load_mw)
-            # With [shortage], the weak feeder sheds a part of its 0.3 MW, so that the bus voltage can fall.
-            assert (0 if settings else load_mw - 79.1) < deficit_mw < load_mw - 78.7
+            assert ranges_mw[load_mw][0] < deficit_mw < ranges_mw[load_mw][1]
             assert not files or not any(row["exceeds_emergency"] for row in read_rows(files))
 
 

@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.shortage import ShortagePolicy
@@ -104,7 +105,7 @@ def test_shedding_starts_continues_and_ends_from_warm_starts(tmp_path):
     assert 0 < amounts_mw[1] == pytest.approx(amounts_mw[3], rel=1e-4) and amounts_mw[1] < amounts_mw[2] < 0.05
 
 
-@pytest.mark.parametrize("seed", [4, 10, 12, 29, 50, 56, 3042])
+@pytest.mark.parametrize("seed", [4, 10, 12, 29, 40, 50, 56, 78, 188, 1093, 3042])
 def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
     """Each grid has ample generation, and shed load would cost less than the excess that it relieves."""
     case = create_stressed_case(seed)
@@ -114,15 +115,52 @@ def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
     )
 
 
-@mark_known_failure("the run without shedding fails, or costs more")
-def test_feeder_at_an_emergency_limit_sheds_nothing_for_the_excess_of_a_neighbour(tmp_path):
-    for seed in (40, 1032, 1044, 1093):
-        case = create_stressed_case(seed)
-        directory = case.write_grid(
-            tmp_path / str(seed), is_short=False, emergency_limits=EMERGENCY_LIMITS, shortage={}
-        )
-        files = solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
-        assert not read_rows(files, "shedding.parquet")
+def solve_ample_case(directory, seed, **settings):
+    """Return the cost with its penalties, and the shed MW."""
+    create_stressed_case(seed).write_grid(directory, is_short=False, emergency_limits=EMERGENCY_LIMITS, **settings)
+    files = solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
+    summary = json.loads(files["summary.json"])
+    return summary["objective"] + (summary["penalty_cost"] or 0), summary["unserved_mw"]
+
+
+@pytest.mark.parametrize(
+    "seed", [1044, pytest.param(1032, marks=mark_known_failure("the run without shedding has a dearer tap position"))]
+)
+def test_load_is_shed_without_a_shortage_only_if_that_saves_money(tmp_path, seed):
+    cost, shed_mw = solve_ample_case(tmp_path / "priced", seed, shortage={})
+    assert not shed_mw or cost < solve_ample_case(tmp_path / "plain", seed)[0]
+
+
+def test_feeder_with_an_unavoidable_undervoltage_sheds_if_it_is_the_only_load(tmp_path):
+    """The feeder of 53 kW meets its limit only above 1 pu, and the generator has 51 kW."""
+    create_stressed_case(142).write_grid(tmp_path, is_short=True, emergency_limits=EMERGENCY_LIMITS, shortage={})
+    files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
+    (row,) = read_rows(files, "shedding.parquet")
+    assert row["feeder"] == "f0" and 0.001 < row["p_mw"] < 0.02
+
+
+def test_cold_solve_of_a_shortage_does_not_depend_on_earlier_solves(tmp_path):
+    grid = create_shared_bus_grid(tmp_path, WEAK, **SHORTAGES[1])
+    with LocalSolver(grid, 1) as solver:
+        expected = solve_load(solver, 65)[0]
+        solve_load(solver, 20)
+        solver.warm_start = solver.initial_state = None
+        files, shed_mw = solve_load(solver, 65)
+    assert shed_mw > 0 and files["nodes.parquet"] == expected["nodes.parquet"]
+
+
+def test_further_load_of_a_partly_shed_feeder_costs_the_price_of_lost_load(tmp_path):
+    """The bus's price is that of an injection there, so it differs by the feeder's losses and its loads' voltage."""
+    feeders = {"lossy": {"commands": "Edit Load.town kw=6000 kvar=1000 model=1 vminpu=0.6 vmaxpu=1.3", "ohms": 0.8}}
+    costs = []
+    with LocalSolver(create_shared_bus_grid(tmp_path, feeders, **SHORTAGES[1]), 1) as solver:
+        for scale in (1.0, 1.01):
+            table = f"feeder,element,scale\nlossy,load.*,{scale}\n,bus.2,0\n,gen.1,0.05\n"
+            files = solver.solve_forecast(parse_forecast(table.encode(), solver.index))
+            summary = json.loads(files["summary.json"])
+            costs.append(summary["objective"] + summary["penalty_cost"])
+    assert read_rows(files, "buses.parquet")[1]["price_per_mwh"] < 0.97 * POLICY.lost_load_price_per_mwh
+    assert (costs[1] - costs[0]) / 0.06 == pytest.approx(POLICY.lost_load_price_per_mwh, rel=1e-3)
 
 
 def test_bus_price_that_a_feeder_sets_by_its_excess_does_not_make_it_shed(tmp_path):

@@ -26,8 +26,8 @@ def test_warm_run_converges_after_a_result_at_the_prices_of_an_excess(tmp_path, 
 
 
 @pytest.mark.parametrize(("load_kw", "voltage_pu"), [(3, 0.93), (5, 0.905), (83, 0.93), (300, 0.905)])
-def test_first_run_after_the_diagnosis_converges(tmp_path, load_kw, voltage_pu):
+def test_first_run_or_the_one_after_the_diagnosis_converges(tmp_path, load_kw, voltage_pu):
     (summary,) = solve_load_scales(tmp_path, load_kw, voltage_pu, [1])
     stages = [entry.split(":")[0] for entry in summary["solve_path"]]
-    assert stages in (["cold", "diagnosis", "tightened"], ["cold", "diagnosis", "diagnosis", "tightened"])
+    assert stages in (["cold"], ["cold", "diagnosis", "tightened"], ["cold", "diagnosis", "diagnosis", "tightened"])
     assert summary["master_iterations"] <= 150

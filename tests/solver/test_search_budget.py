@@ -11,10 +11,10 @@ from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
 from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.grids import write_grid_directory
+from testbed.stressed_feeders import EMERGENCY_LIMITS, create_stressed_case
 from tests.solver import test_load_jumps
 from tests.solver.test_degraded_results import set_limits
 from tests.solver.test_documented_costs import create_device_grid
-from tests.solver.test_emergency_bounds import create_tiny_feeder_grid
 from tests.solver.test_load_below_its_edge import CASE, SINGLE_LOAD_FEEDER
 
 
@@ -69,13 +69,13 @@ def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path):
 
 
 def test_result_warns_if_the_budget_interrupts_the_run_without_shedding(tmp_path):
-    grid = create_tiny_feeder_grid(tmp_path, 275)
-    forecast = parse_forecast(b"element,p_mw\nbus.2,90\n", index_grid(grid))
+    create_stressed_case(115).write_grid(tmp_path, is_short=False, emergency_limits=EMERGENCY_LIMITS, shortage={})
+    grid = read_grid_directory(tmp_path, process_count=1)
     options = replace(DEFAULT_OPTIONS, stall_limit=8)  # The search begins only if this many iterations remain.
 
     def solve_with_budget(iteration_budget):
         limited_options = replace(options, search_work_limit=iteration_budget)
-        summary = json.loads(solve_grid(grid, forecast, process_count=1, options=limited_options)["summary.json"])
+        summary = json.loads(solve_grid(grid, None, process_count=1, options=limited_options)["summary.json"])
         return summary["solve_path"][-1], summary["master_iterations"], summary["warnings"]
 
     stage, iteration_count, warnings = solve_with_budget(10_000)

@@ -12,7 +12,7 @@ from tdopf.model.emergency_limits import ALLOWANCE_MARGIN_PU
 from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import InfeasibleError
 from tdopf.solver.master import supply_voltages
-from testbed.stressed_feeders import EMERGENCY_LIMITS, create_stressed_case
+from testbed.stressed_feeders import EMERGENCY_LIMITS, create_pocket_case, create_stressed_case
 from tests.solver.test_emergency_bounds import (
     FIXED_BUS,
     REGULATOR,
@@ -96,6 +96,27 @@ def test_congestion_does_not_deepen_an_undervoltage_upstream_of_it(tmp_path):
     create_stressed_case(1092).write_grid(tmp_path, is_short=True, emergency_limits=EMERGENCY_LIMITS)
     with pytest.raises(InfeasibleError, match="deficit"):
         solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
+
+
+def solve_pocket_case(directory, seed, **settings):
+    """Return the lowest voltage of any feeder."""
+    create_pocket_case(seed).write_grid(directory, emergency_limits=EMERGENCY_LIMITS, **settings)
+    files = solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
+    return find_worst_row(files, "voltage_min")["value"]
+
+
+@pytest.mark.parametrize("seed", [100003, 100008, 100025, 100035, 100052, 100077])
+def test_distant_congestion_does_not_deepen_an_undervoltage(tmp_path, seed):
+    """The weak feeder is two to five branches from the pocket, whose load would fall with all voltages."""
+    ordinary_pu = solve_pocket_case(tmp_path / "ample", seed, is_short=False)
+    lowest_pu = solve_pocket_case(tmp_path / "short", seed, is_short=True, shortage={})
+    assert lowest_pu > min(ordinary_pu, EMERGENCY_LIMITS["voltage_min_pu"]) - 2 * ALLOWANCE_MARGIN_PU
+
+
+@pytest.mark.parametrize("seed", [100001, 100034])
+def test_distant_congestion_that_only_an_emergency_excess_relieves_is_infeasible(tmp_path, seed):
+    with pytest.raises(InfeasibleError, match="deficit"):
+        solve_pocket_case(tmp_path, seed, is_short=True)
 
 
 def test_release_check_refuses_an_undervoltage_that_a_shortage_has_deepened(tmp_path, monkeypatch):

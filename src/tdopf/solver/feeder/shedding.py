@@ -7,17 +7,17 @@ import numpy as np
 from tdopf.model.grid import FeederConditions
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.feeder.excess_pricing import ExcessPricing
-from tdopf.solver.feeder.kernels.excesses import KIND_COUNT
+from tdopf.solver.feeder.kernels.excesses import KIND_COUNT, LOWER_VOLTAGE
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.kernels.shedding import LARGEST_DRAW_GAIN
-from tdopf.solver.protocol import NO_SHEDDING
+from tdopf.solver.protocol import NO_SHEDDING, ShortageStatus
 
 
 class ShortageTerms(NamedTuple):
     """What a START says about a shortage."""
 
     supply_voltage: float = 0.0  # See ``StartRequest.SUPPLY_V``.
-    has_shortage: float = 0.0  # See ``StartParameters``.
+    shortage_status: float = ShortageStatus.ABSENT
 
 
 def permit_shedding(
@@ -32,18 +32,22 @@ def permit_shedding(
 
     A feeder whose emergency excess has a price would shed load to save that, so it waits until its bus is short.
     The price of its first excess would also pay for its neighbours' load, so ``pricing`` gets a discount.
+
+    A new shortage starts with the whole discount on undervoltages, which makes their cost convex. Otherwise the price
+    of a first excess is a local minimum, at which load is shed although a large excess costs less.
     """
-    load_mw, has_priced_emergency = float(conditions.load_kw.clip(0).sum()) / 1e3, len(pricing.groups) > KIND_COUNT
-    if has_priced_emergency and terms.has_shortage:
-        pricing.groups["smallest_band"][KIND_COUNT:] = pricing.groups["largest_discount"][0] ** 2
+    groups = pricing.groups
+    if len(groups) and terms.shortage_status == ShortageStatus.NEW:
+        groups["smallest_band"][LOWER_VOLTAGE] = groups["largest_discount"][LOWER_VOLTAGE] ** 2
+    load_mw, has_priced_emergency = float(conditions.load_kw.clip(0).sum()) / 1e3, len(groups) > KIND_COUNT
+    if has_priced_emergency and (terms.shortage_status or terms.supply_voltage == NO_SHEDDING):
+        groups["smallest_band"][KIND_COUNT:] = groups["largest_discount"][LOWER_VOLTAGE] ** 2
     if not load_mw or has_priced_emergency or terms.supply_voltage == NO_SHEDDING:
         return problem
     control = problem.controls[2 * len(conditions.der_p_min_kw)]
     control["weight"], control["linear_cost"] = load_mw, price_scale * policy.lost_load_price_per_mwh * load_mw
-    if not terms.has_shortage:
+    if not terms.shortage_status:
         return problem
     control["upper"], options = not price_scale, problem.options.copy()
-    options["shedding_barrier"] = np.inf
-    if terms.supply_voltage:
-        options["justified_draw_gain"] = LARGEST_DRAW_GAIN
+    options["shedding_barrier"], options["justified_draw_gain"] = np.inf, LARGEST_DRAW_GAIN
     return problem._replace(options=options)

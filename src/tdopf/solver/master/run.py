@@ -16,13 +16,19 @@ from tdopf.solver.master.holding import compute_total_cost
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.path import Outcome
-from tdopf.solver.master.recovery import has_new_negative_prices
-from tdopf.solver.master.search_budget import count_remaining_iterations, follow_within_budget, has_search_budget
-from tdopf.solver.master.shortage import continue_with_shortage, exceeds_shortage_prices, has_shortage_prices
+from tdopf.solver.master.recovery import cross_windows, has_new_negative_prices
+from tdopf.solver.master.search_budget import follow_within_budget, has_search_budget
+from tdopf.solver.master.shortage import (
+    ShortageMonitor,
+    choose_shortage_weight,
+    exceeds_shortage_prices,
+    restart_run,
+    take_in_shortage,
+)
 from tdopf.solver.master.supply_voltages import (
     bound_deepened_excesses,
     bound_excesses_at_high_offers,
-    propose_supply_voltages,
+    needs_supply_voltages,
     revoke_shortage_terms,
 )
 from tdopf.solver.options import SolverOptions
@@ -31,6 +37,7 @@ from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.start import mirror_dispatch
 
 SECOND_START = "second_start"
+_CONTINUED_BARRIER = 3e-3  # A run that was nearly solved continues from this barrier after a change of its bounds.
 
 
 class Run(NamedTuple):
@@ -42,30 +49,40 @@ class Run(NamedTuple):
     observe: Observer | None
     is_first: bool  # No diagnosis precedes it, so a sign of infeasibility ends it.
     revise: Callable[[CoupledIterate], bool] | None = None  # See ``follow_central_path``.
-    start_operation: Operation = Operation.START  # Of a shortage. RESTART keeps the saved solution.
 
 
 def complete_run(iterate: CoupledIterate, run: Run) -> None:
     """Move the started ``iterate`` to an optimum, with a shortage if its prices call for one."""
 
-    def follow_path(is_interrupted: Callable[[CoupledIterate], bool] | None = None) -> None:
+    def follow_path(is_interrupted: Callable[[CoupledIterate], bool] | None = None) -> bool:
         monitor = InfeasibilityMonitor(run.options) if run.is_first else None
-        follow_central_path(iterate, run.options, run.observe, monitor, is_interrupted, run.revise)
+        return follow_central_path(iterate, run.options, run.observe, monitor, is_interrupted, run.revise)
 
+    is_converged = is_new_shortage = False
     if (policy := run.shortage) and not iterate.problem.shortage:
-        follow_path(has_shortage_prices)
-        if has_shortage_prices(iterate) or exceeds_shortage_prices(iterate, policy):
-            propose_supply_voltages(iterate)
-            continue_with_shortage(iterate, policy, run.device_policies, run.start_operation)
-            follow_path()
-    else:
+        is_converged = follow_path(ShortageMonitor().suggests_shortage) and not exceeds_shortage_prices(iterate, policy)
+        if not is_converged:
+            is_new_shortage = take_in_shortage(iterate, policy, run.device_policies)
+    if iterate.problem.shortage and iterate.replies[:, Reply.HAS_PRICED_LIMITS].any():
+        follow_path(needs_supply_voltages)
+        if bound_deepened_excesses(iterate, suspects_controls=True) or is_new_shortage:
+            restart_run(iterate, run.device_policies, _CONTINUED_BARRIER)
+    if not is_converged:
         follow_path()
     while bound_deepened_excesses(iterate):
-        continue_with_shortage(iterate, policy, run.device_policies, run.start_operation)
+        _restart_with_bounds(iterate, run)
         follow_path()
 
 
-def compare_without_shedding(iterate: CoupledIterate, run: Run, *, is_warm: bool) -> None:
+def _restart_with_bounds(iterate: CoupledIterate, run: Run) -> None:
+    """Continue the converged ``iterate`` with new ``supply_voltages``, which may need shed load."""
+    barrier = _CONTINUED_BARRIER if iterate.problem.shortage else run.options.shortage_barrier
+    iterate.permit_shortage(run.shortage)
+    weight = choose_shortage_weight(iterate, run.shortage) if run.shortage else 1.0
+    restart_run(iterate, run.device_policies, barrier, weight)
+
+
+def compare_without_shedding(iterate: CoupledIterate, run: Run) -> None:
     """If the converged ``iterate`` sheds load or bounds excesses where no bus is short, try it without that.
 
     The price of a first excess can exceed that of the load which causes it, but only money justifies shedding.
@@ -73,16 +90,13 @@ def compare_without_shedding(iterate: CoupledIterate, run: Run, *, is_warm: bool
     if (terms := revoke_shortage_terms(iterate)) is None:
         return
     supply_voltages, has_shortage = terms
-    is_cold = not is_warm and count_remaining_iterations(iterate) > iterate.iteration_count
+    # The feeder that has shed load must push its neighbours beyond their windows, at the price of a first excess.
+    run = run._replace(options=cross_windows(run.options))
 
     def start_run() -> None:
         if not has_shortage:
             iterate.full_problem = iterate.full_problem.forbid_shortage()
-        if is_cold:  # With larger costs, the price of a first excess looks like a sign of infeasibility.
-            weights = ObjectiveWeights(run.options.scarcity_cost_weight)
-            iterate.start(run.options.cold_barrier, None, weights, run.device_policies, None, Operation.RESTART)
-        else:
-            continue_with_shortage(iterate, None, run.device_policies, Operation.RESTART)
+        restart_run(iterate, run.device_policies, _CONTINUED_BARRIER, run.options.scarcity_cost_weight)
 
     def is_better(first: CoupledIterate) -> bool:
         loss = iterate.compute_objective() - first.compute_objective()
@@ -109,7 +123,7 @@ def compare_with_bounds(iterate: CoupledIterate, run: Run) -> None:
         tolerance = run.options.dual_tolerance * abs(first.compute_objective())
         return bool(iterate.compute_penalty() <= first.compute_penalty() + saving + tolerance)
 
-    start_run = partial(continue_with_shortage, iterate, run.shortage, run.device_policies, Operation.RESTART)
+    start_run = partial(_restart_with_bounds, iterate, run)
     _compare_supply_voltages(iterate, run, "excesses_bounded", supply_voltages, start_run, is_affordable)
 
 

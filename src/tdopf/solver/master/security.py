@@ -11,7 +11,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.security import OVERLOAD_THRESHOLD
 from tdopf.model.security_task import SecurityTask
-from tdopf.solver.interface import ConvergenceError, MasterResult, Operation
+from tdopf.solver.interface import ConvergenceError, MasterResult
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run, complete_run
@@ -100,7 +100,7 @@ class SecurityPasses:
     def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
         """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
         options = replace(run.options, iteration_limit=self._options.iteration_limit)
-        run = run._replace(options=options, revise=None, start_operation=Operation.RESTART)
+        run = run._replace(options=options, revise=None)
         best: tuple[CoupledIterate, ScreenedIterate] | None = None
         is_small = measure_work(iterate) <= self._options.gap_work and has_only_exact_rows(iterate)
         descent = Descent() if is_small and self._options.final_pass_limit else None

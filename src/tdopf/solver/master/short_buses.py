@@ -52,8 +52,8 @@ def find_shedding_buses(iterate: CoupledIterate) -> BoolArray:
     return is_shedding
 
 
-def find_buses_at_shedding_price(iterate: CoupledIterate) -> BoolArray:
-    return _compute_load_prices(iterate) > _compute_shedding_price(iterate)
+def find_buses_at_shedding_price(iterate: CoupledIterate, price_factor: float = 1.0) -> BoolArray:
+    return _compute_load_prices(iterate) > price_factor * _compute_shedding_price(iterate)
 
 
 def label_ac_islands(point: MasterPoint) -> IntegerArray:

@@ -5,6 +5,7 @@ never has these variables, and a shortage gets them in the middle of its run.
 See journal/decisions/priced-shortages.md.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -14,18 +15,34 @@ from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import Operation
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.master.prices import collect_multipliers
-from tdopf.solver.protocol import DevicePolicy
+from tdopf.solver.master.search_budget import count_remaining_iterations
+from tdopf.solver.protocol import DevicePolicy, ShortageStatus
 from tdopf.solver.transmission.constraints.catalog import add_shortage_families
 from tdopf.solver.transmission.constraints.priced import PricedVariables
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
+_BLOCKED_LENGTH, _BLOCKED_STEP_COUNT = 0.15, 2
+_BLOCKED_PRICE_FRACTION = 0.1  # Of ``shortage_trigger_price``.
 
-def has_shortage_prices(iterate: CoupledIterate) -> bool:
-    """Return whether one more MW at some bus, at the power factor of its load, costs far more than any offer."""
-    prices, load = iterate.master.y, iterate.problem.formulation.load
-    q_per_p = np.divide(load.imag, load.real, out=np.zeros(len(load)), where=load.real > 0)
-    largest_price = (prices[:, 0] + q_per_p * prices[:, 1]).max()
-    return bool(largest_price > iterate.weights.cost * iterate.options.shortage_trigger_price)
+
+class ShortageMonitor:
+    """Recognizes a shortage in a run that lacks the priced variables."""
+
+    def __init__(self) -> None:
+        self._lengths = deque([1.0] * _BLOCKED_STEP_COUNT, maxlen=_BLOCKED_STEP_COUNT)
+
+    def suggests_shortage(self, iterate: CoupledIterate) -> bool:
+        """Record ``iterate``, and return whether one more MW of some bus's load costs far more than any offer.
+
+        At a warm start's barrier, a shortage blocks the steps, so the prices rise slowly. A lower one then counts.
+        """
+        prices, load, options = iterate.master.y, iterate.problem.formulation.load, iterate.options
+        self._lengths.append(iterate.length or 1.0)  # A start or a recentring has no length.
+        is_blocked = sum(self._lengths) < _BLOCKED_STEP_COUNT * _BLOCKED_LENGTH
+        is_blocked &= options.rounding_barrier < iterate.barrier < options.shortage_barrier
+        q_per_p = np.divide(load.imag, load.real, out=np.zeros(len(load)), where=load.real > 0)
+        largest_price = (prices[:, 0] + q_per_p * prices[:, 1]).max() / iterate.weights.cost
+        return bool(largest_price > options.shortage_trigger_price * (_BLOCKED_PRICE_FRACTION if is_blocked else 1.0))
 
 
 def has_surplus_prices(iterate: CoupledIterate) -> bool:
@@ -50,17 +67,31 @@ def choose_shortage_weight(iterate: CoupledIterate, policy: ShortagePolicy) -> f
     return max(iterate.options.scaled_lost_load_price / price, iterate.options.scarcity_cost_weight)
 
 
-def continue_with_shortage(
-    iterate: CoupledIterate, policy: ShortagePolicy | None, policies: Sequence[DevicePolicy], operation: Operation
+def take_in_shortage(iterate: CoupledIterate, policy: ShortagePolicy, policies: Sequence[DevicePolicy]) -> bool:
+    """Continue the running ``iterate`` with the priced variables of ``policy``. Return whether its status is NEW.
+
+    That status can add as many iterations as a search, so it needs the budget of two, which a full-scale grid lacks.
+    """
+    options, weight = iterate.options, choose_shortage_weight(iterate, policy)
+    is_new = count_remaining_iterations(iterate) >= 2 * options.search_iteration_limit
+    status = ShortageStatus.NEW if is_new else ShortageStatus.PRESENT
+    iterate.permit_shortage(policy)
+    restart_run(iterate, policies, options.shortage_barrier, weight, status)
+    return is_new
+
+
+def restart_run(
+    iterate: CoupledIterate,
+    policies: Sequence[DevicePolicy],
+    smallest_barrier: float,
+    largest_weight: float = 1.0,
+    shortage_status: ShortageStatus = ShortageStatus.PRESENT,
 ) -> None:
-    """Recenter the running ``iterate`` in the problem with the priced variables of ``policy``, if any."""
-    options, master = iterate.options, iterate.master
-    weight = min(choose_shortage_weight(iterate, policy) if policy else 1.0, iterate.weights.cost)
-    ratio, barrier = weight / iterate.weights.cost, max(iterate.barrier, options.shortage_barrier)
+    """Recenter the running ``iterate`` in its ``full_problem``, with its ``supply_voltages`` and relaxed devices."""
+    master, problem, weight = iterate.master, iterate.full_problem, min(largest_weight, iterate.weights.cost)
+    ratio, barrier = weight / iterate.weights.cost, max(iterate.barrier, smallest_barrier)
     stored = export_iterate(iterate.problem, replace(master, y=ratio * master.y, z=ratio * master.z))
-    problem = iterate.permit_shortage(policy)
     problem.cost_scale = weight * iterate.nominal_cost_scale
-    iterate.start(
-        barrier, import_iterate(problem, stored, barrier), ObjectiveWeights(weight), policies, None, operation
-    )
+    warm = import_iterate(problem, stored, barrier)
+    iterate.start(barrier, warm, ObjectiveWeights(weight), policies, None, Operation.RESTART, shortage_status)
     iterate.screen_limits()

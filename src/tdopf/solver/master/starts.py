@@ -9,7 +9,7 @@ import numpy as np
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.master.device_recovery import revise_device_policies
 from tdopf.solver.master.failure import Failure
-from tdopf.solver.master.recovery import adapt_to_priced_limits, choose_cost_weight, tighten_options
+from tdopf.solver.master.recovery import adapt_to_priced_limits, choose_cost_weight, cross_windows, tighten_options
 from tdopf.solver.master.shortage import choose_shortage_weight
 from tdopf.solver.master.verdict import Diagnosis
 from tdopf.solver.master.warm_start import start_feasible, start_warm
@@ -113,8 +113,9 @@ class Starts:
         if start not in (Start.WARM, Start.COLD):  # A feeder's own choice of its loads' sides may have failed.
             options = replace(options, decision_barrier=0.0)
         if self._has_priced_limits:
-            crosses_windows = bool(self.failures) and iterate.weights.cost <= options.scarcity_cost_weight
-            options = adapt_to_priced_limits(options, crosses_windows=crosses_windows)
+            options = adapt_to_priced_limits(options)
+            if self.failures and iterate.weights.cost <= options.scarcity_cost_weight:
+                options = cross_windows(options)
         return options
 
     def _choose_cost_weight(self, start: Start) -> float:

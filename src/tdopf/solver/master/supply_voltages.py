@@ -2,9 +2,8 @@
 
 An excess that a feeder has by itself is priced, and a shortage's prices would buy more of it. At a short bus it is
 therefore bounded by the excess at the *supply voltage*. Only the master can tell a shortage from a voltage drop.
+A shortage also moves the voltages of the rest of its island, whose bounds are those that it can certainly meet.
 """
-
-from typing import NamedTuple
 
 import numpy as np
 
@@ -19,72 +18,59 @@ from tdopf.solver.master.short_buses import (
     find_short_buses,
     label_ac_islands,
 )
+from tdopf.solver.master.termination import is_nearly_solved
 from tdopf.solver.protocol import NO_SHEDDING, Reply
 from tdopf.solver.transmission.formulation import get_generator_entries
 
 _NOMINAL_PU = OrdinaryVoltages().nominal
+_DIVERGED_PRICE_FACTOR = 10.0  # Of the price at which load is shed. Early steps can overshoot that by less.
 
 
-class _Estimate(NamedTuple):
-    """Per feeder."""
+def needs_supply_voltages(iterate: CoupledIterate) -> bool:
+    """Return whether the running ``iterate`` of a shortage should call ``bound_deepened_excesses`` now.
 
-    supply: FloatArray
-    certain: FloatArray  # The buses' limits admit this voltage.
-    possible: FloatArray  # The generators can give no more than this one.
+    It should once it is nearly solved, or if a price diverges at a feeder that cannot shed load without its bounds.
+    """
+    is_nearly_converged = is_nearly_solved(iterate.residuals, iterate.barrier, iterate.options)
+    return is_nearly_converged or bool(_find_waiting_feeders(iterate, _DIVERGED_PRICE_FACTOR).any())
 
 
-def propose_supply_voltages(iterate: CoupledIterate) -> bool:
-    """Give each short bus of an unconverged ``iterate`` a supply voltage for the next start. Return whether any was.
+def propose_supply_voltages(iterate: CoupledIterate) -> FloatArray:
+    """Return ``supply_voltages`` that also cover the short buses of a failed ``iterate``.
 
     Its prices may be transient, so no verdict may rest on these.
     """
+    previous = iterate.supply_voltages
     if not iterate.replies[:, Reply.HAS_PRICED_LIMITS].any() or not np.isfinite(iterate.residuals.primal):
-        return False
-    if (is_added := _find_bounded_feeders(iterate) & (iterate.supply_voltages <= 0)).any():
-        iterate.supply_voltages = np.where(is_added, _estimate_voltages(iterate).supply, iterate.supply_voltages)
-    return bool(is_added.any())
+        return previous
+    is_short = _find_bounded_buses(iterate)
+    is_added = is_short[iterate.attachment.bus_index] & (previous <= 0)
+    return np.where(is_added, _estimate_supply_voltages(iterate, is_short), previous) if is_added.any() else previous
 
 
-def bound_deepened_excesses(iterate: CoupledIterate) -> bool:
-    """Return whether the ``iterate`` of a converged run or diagnosis needs other supply voltages, and then set them.
+def bound_deepened_excesses(iterate: CoupledIterate, *, suspects_controls: bool = False) -> bool:
+    """Return whether a shortage has deepened an excess of the solved ``iterate``, and then add supply voltages.
 
-    It does if a shortage has deepened an excess, or if a proposed voltage has turned out wrong.
+    The replies do not show what a feeder's controls have done, so ``suspects_controls`` bounds every short bus.
     """
-    is_low, is_high, _ = kinds = _get_excess_kinds(iterate)
-    previous, bus_index = iterate.supply_voltages, iterate.attachment.bus_index
-    if not (kinds & find_high_price_buses(iterate, compute_shortage_price(iterate))[bus_index]).any():
+    if not (_has_unbounded_excess(iterate) and (is_short := _find_bounded_buses(iterate)).any()):
         return False
-    is_bounded, (supply, certain, possible) = _find_bounded_feeders(iterate), _estimate_voltages(iterate)
-    is_deepened, is_added = _find_deepened_feeders(iterate, supply), is_bounded & (previous <= 0)
-    if not iterate.weights.cost:  # In a diagnosis, nothing keeps the controls from deepening an excess.
-        is_deepened = has_unavoidable_excesses(iterate)
-    is_proposed = is_bounded & (previous > 0) & ~iterate.is_supply_confirmed
-    # A feeder reports an overvoltage only once it is near an emergency limit, which can be after the proposal.
-    is_too_high = is_high & is_deepened & (previous > supply + ALLOWANCE_MARGIN_PU)
-    is_too_high |= is_low & (previous > possible + ALLOWANCE_MARGIN_PU)
-    is_too_low = is_low & is_deepened & (previous < np.minimum(certain, supply) - ALLOWANCE_MARGIN_PU)
-    is_corrected = is_proposed & np.isin(bus_index, bus_index[is_proposed & (is_too_high | is_too_low)])
-    if not (is_added & is_deepened | is_corrected).any():
-        return False
-    iterate.supply_voltages = np.where(is_added | is_corrected, supply, previous)
-    iterate.is_supply_confirmed = iterate.is_supply_confirmed | is_added | is_corrected
-    return True
+    is_suspected = has_unavoidable_excesses(iterate) if suspects_controls else _find_waiting_feeders(iterate)
+    if (supply_voltages := _extend_supply_voltages(iterate, is_short, is_suspected)) is not None:
+        iterate.supply_voltages = supply_voltages
+    return supply_voltages is not None
 
 
 def bound_excesses_at_high_offers(iterate: CoupledIterate) -> FloatArray | None:
     """Return ``supply_voltages`` for the buses at which a redispatch is so expensive that it has deepened an excess."""
     price = iterate.weights.cost * iterate.options.extreme_price_ratio * iterate.options.reference_price
-    is_unbounded, bus_index = iterate.supply_voltages <= 0, iterate.attachment.bus_index
-    if not (_get_excess_kinds(iterate) & is_unbounded & find_high_price_buses(iterate, price)[bus_index]).any():
+    if not (_has_unbounded_excess(iterate) and (is_short := find_short_buses(iterate, price)).any()):
         return None
-    is_added, supply = find_short_buses(iterate, price)[bus_index] & is_unbounded, _estimate_voltages(iterate).supply
-    if not (is_added & _find_deepened_feeders(iterate, supply)).any():
-        return None
-    return np.where(is_added, supply, iterate.supply_voltages)
+    return _extend_supply_voltages(iterate, is_short)
 
 
 def revoke_shortage_terms(iterate: CoupledIterate) -> tuple[FloatArray, bool] | None:
-    """Return ``supply_voltages`` that let only feeders at short buses shed load, and whether there is such a bus.
+    """Return ``supply_voltages`` that let only the feeders of a shortage shed load, and whether a bus is short.
 
     Return None unless the converged ``iterate`` sheds load elsewhere, or a bound may set a bus's price there.
     """
@@ -97,9 +83,10 @@ def revoke_shortage_terms(iterate: CoupledIterate) -> tuple[FloatArray, bool] | 
     if not (is_affected.any() or sheds_bus_load):
         return None
     is_short = find_short_buses(iterate, price)
-    if not ((is_affected & ~is_short[bus_index]).any() or (sheds_bus_load and not is_short.any())):
+    is_exempt = is_short[bus_index] | _extend_to_islands(iterate, is_short)[bus_index] & (iterate.supply_voltages > 0)
+    if not ((is_affected & ~is_exempt).any() or (sheds_bus_load and not is_short.any())):
         return None
-    return np.where(is_short[bus_index], iterate.supply_voltages, NO_SHEDDING), bool(is_short.any())
+    return np.where(is_exempt, iterate.supply_voltages, NO_SHEDDING), bool(is_short.any())
 
 
 def has_unavoidable_excesses(iterate: CoupledIterate) -> BoolArray:
@@ -111,10 +98,41 @@ def _get_excess_kinds(iterate: CoupledIterate) -> BoolArray:
     return iterate.replies[:, Reply.UNAVOIDABLE_KINDS].astype(int) >> np.arange(3)[:, None] & 1 > 0
 
 
-def _find_bounded_feeders(iterate: CoupledIterate) -> BoolArray:
-    """Return whether each feeder's bus is short, or has the price of lost load for any other reason."""
-    is_short = find_short_buses(iterate, compute_shortage_price(iterate))
-    return (is_short | find_buses_at_shedding_price(iterate))[iterate.attachment.bus_index]
+def _has_unbounded_excess(iterate: CoupledIterate) -> bool:
+    return bool((has_unavoidable_excesses(iterate) & (iterate.supply_voltages <= 0)).any())
+
+
+def _find_waiting_feeders(iterate: CoupledIterate, price_factor: float = 1.0) -> BoolArray:
+    """Return whether each feeder's load is worth shedding, but a priced emergency excess prevents that."""
+    is_priced = _get_excess_kinds(iterate)[:2].any(axis=0) & (iterate.supply_voltages <= 0)
+    return is_priced & find_buses_at_shedding_price(iterate, price_factor)[iterate.attachment.bus_index]
+
+
+def _find_bounded_buses(iterate: CoupledIterate) -> BoolArray:
+    """Return whether each bus is short, or has the price of lost load for any other reason."""
+    return find_short_buses(iterate, compute_shortage_price(iterate)) | find_buses_at_shedding_price(iterate)
+
+
+def _extend_to_islands(iterate: CoupledIterate, is_selected: BoolArray) -> BoolArray:
+    island = label_ac_islands(iterate.point)
+    return np.isin(island, island[is_selected])
+
+
+def _extend_supply_voltages(
+    iterate: CoupledIterate, is_short: BoolArray, is_suspected: BoolArray | bool = False
+) -> FloatArray | None:
+    """Return ``supply_voltages`` that cover the buses ``is_short``, or None unless an excess needs that.
+
+    They cover the whole island of such a bus if an excess elsewhere in it is deepened.
+    """
+    bus_index, is_unbounded = iterate.attachment.bus_index, iterate.supply_voltages <= 0
+    supply = _estimate_supply_voltages(iterate, is_short)
+    is_deepened, has_moved = is_unbounded & _find_deepened_feeders(iterate, supply), np.zeros_like(is_short)
+    has_moved[bus_index[is_deepened & ~is_short[bus_index]]] = True
+    is_covered = is_short | _extend_to_islands(iterate, is_short) & _extend_to_islands(iterate, has_moved)
+    is_added = is_unbounded & is_covered[bus_index]
+    is_needed = (is_added & (is_deepened | is_suspected)).any()
+    return np.where(is_added, supply, iterate.supply_voltages) if is_needed else None
 
 
 def _find_deepened_feeders(iterate: CoupledIterate, supply: FloatArray) -> BoolArray:
@@ -129,11 +147,12 @@ def _find_deepened_feeders(iterate: CoupledIterate, supply: FloatArray) -> BoolA
     return is_deepened | is_overloaded & (np.maximum(lowest - voltage, voltage - highest) > ALLOWANCE_RELATIVE_MARGIN)
 
 
-def _estimate_voltages(iterate: CoupledIterate) -> _Estimate:
-    """The supply voltage is the nominal one, unless the network can certainly give more, or certainly less.
+def _estimate_supply_voltages(iterate: CoupledIterate, is_short: BoolArray) -> FloatArray:
+    """Return the nominal voltage for each feeder, unless the network can certainly give more, or certainly less.
 
     All voltages of an island can rise together until a bus or a feeder's window limits them, and none by more than
-    the largest headroom of a bus whose generator can regulate it.
+    the largest headroom of a bus whose generator can regulate it. A bus that is not short gets the nearest
+    voltage that it can certainly have, because a voltage drop is no shortage.
     """
     buses, voltage, bus_index = iterate.problem.network.buses, iterate.master.voltage, iterate.attachment.bus_index
     island, energised = label_ac_islands(iterate.point), np.flatnonzero(buses.in_service)
@@ -148,16 +167,17 @@ def _estimate_voltages(iterate: CoupledIterate) -> _Estimate:
     is_low, is_high, _ = _get_excess_kinds(iterate)
     size_mva = iterate.replies[:, Reply.SIZE]
     is_outweighed = is_high & (iterate.attachment.sum_by_bus(size_mva * is_high - size_mva * is_low)[bus_index] < 0)
-    window_headroom = np.where(is_outweighed, np.inf, iterate.replies[:, Reply.VOLTAGE_MAX] - voltage[bus_index]).clip(
-        0
-    )
-    np.minimum.at(free_rise := headroom.copy(), bus_index, window_headroom)
+    # A window assumes fixed devices and includes priced limits, but no feeder by itself excludes the nominal voltage.
+    window_min = iterate.replies[:, Reply.VOLTAGE_MIN].clip(max=_NOMINAL_PU)
+    window_max = np.where(is_outweighed, np.inf, iterate.replies[:, Reply.VOLTAGE_MAX].clip(_NOMINAL_PU))
+    np.minimum.at(free_rise := headroom.copy(), bus_index, (window_max - voltage[bus_index]).clip(0))
+    np.minimum.at(free_fall := voltage - buses.voltage_min_pu, bus_index, voltage[bus_index] - window_min)
     certain = voltage + reduce_by_island(np.minimum, 1.0, free_rise, energised)
     possible = voltage + reduce_by_island(np.maximum, -1.0, headroom, model.generator_bus[has_free_q].astype(np.int64))
-    supply = np.clip(_NOMINAL_PU, certain, possible := np.maximum(certain, possible))
+    supply = np.clip(_NOMINAL_PU, certain, np.maximum(certain, possible))
     lowest = voltage - reduce_by_island(np.minimum, 1.0, (voltage - buses.voltage_min_pu).clip(0), energised)
     high = bus_index[is_high & ~is_outweighed]
     supply[high] = np.maximum(supply.clip(max=_NOMINAL_PU), lowest)[high]
     supply = supply.clip(max=lowest.clip(OrdinaryVoltages().highest)).clip(buses.voltage_min_pu, buses.voltage_max_pu)
-    by_buses = voltage + reduce_by_island(np.minimum, 1.0, headroom, energised)
-    return _Estimate(supply[bus_index], by_buses[bus_index], possible[bus_index])
+    reachable = supply.clip(voltage - reduce_by_island(np.minimum, 1.0, free_fall.clip(0), energised), certain)
+    return np.where(is_short, supply, reachable)[bus_index]

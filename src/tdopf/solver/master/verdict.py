@@ -61,9 +61,7 @@ class Diagnosis:
         iterate, self.dispatch = self._iterate, failure.mirrored_dispatch
         if not has_surplus_prices(iterate):
             iterate.permit_shortage(self._shortage)
-        confirmed = iterate.supply_voltages * iterate.is_supply_confirmed
-        propose_supply_voltages(iterate)
-        proposed, iterate.supply_voltages = iterate.supply_voltages, confirmed
+        confirmed, proposed = iterate.supply_voltages, propose_supply_voltages(iterate)
         has_new_bounds = not np.array_equal(iterate.supply_voltages, self._supply_voltages)
         if not self._is_started or (has_new_bounds and self.feasible_point):
             self.feasible_point = None
@@ -111,7 +109,7 @@ class Diagnosis:
         # The deficit is certain. Its amount is that which deepens no excess.
         if (
             self.verdict
-            and bound_deepened_excesses(iterate)
+            and bound_deepened_excesses(iterate, suspects_controls=True)
             and (verdict := diagnose_case(iterate, self._observe, self.dispatch))
         ):
             self._record_verdict(iterate, verdict)

@@ -7,8 +7,8 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
-from tdopf.solver.master.supply_voltages import propose_supply_voltages
-from tdopf.solver.protocol import DevicePolicy, Reply
+from tdopf.solver.master.short_buses import find_buses_at_shedding_price
+from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.formulation import get_generator_entries
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
@@ -72,9 +72,10 @@ def start_warm(iterate: CoupledIterate, warm: MasterIterate, cost_weight: float)
     offer_change = abs(get_generator_entries(model, point.stationarity)[:, 0]) @ capacity / (capacity.sum() or 1.0)
     barrier = max(abs(point.balance[:, 0]).sum() / (load or 1.0), offer_change / options.reference_price)
     smallest, largest = options.warm_barrier_range
-    is_short = bool(iterate.problem.shortage or iterate.replies[:, Reply.SHED_COST].any())
-    has_bounds = is_short and propose_supply_voltages(iterate)
-    if barrier <= largest and (has_bounds or barrier > smallest):
-        iterate.start(float(barrier) if barrier > smallest else options.warm_barrier, warm, weights)
+    # Thousands of loads have the same price, so a small change moves many of them between their bounds.
+    if len(iterate.replies) and find_buses_at_shedding_price(iterate).any():
+        barrier = max(barrier, options.shortage_barrier)
+    if smallest < barrier <= largest:
+        iterate.start(float(barrier), warm, weights)
     iterate.screen_limits()
     return bool(barrier <= largest)
