@@ -74,7 +74,7 @@ def test_result_warns_if_the_budget_interrupts_the_run_without_shedding(tmp_path
     options = replace(DEFAULT_OPTIONS, stall_limit=8)  # The search begins only if this many iterations remain.
 
     def solve_with_budget(iteration_budget):
-        limited_options = replace(options, search_work_limit=iteration_budget)
+        limited_options = replace(options, search_work_limit=iteration_budget * len(grid.feeders))
         summary = json.loads(solve_grid(grid, None, process_count=1, options=limited_options)["summary.json"])
         return summary["solve_path"][-1], summary["master_iterations"], summary["warnings"]
 

@@ -4,7 +4,6 @@ See journal/bugs/peak-missed-its-deadline.md.
 """
 
 from collections.abc import Callable
-from dataclasses import replace
 
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.coupled import CoupledIterate
@@ -33,9 +32,5 @@ def follow_within_budget(
     revise: Callable[[CoupledIterate], bool] | None = None,
 ) -> None:
     """Like ``follow_central_path``, but the run fails when the budget is spent, which marks the result."""
-    options = replace(options, iteration_limit=min(options.iteration_limit, count_remaining_iterations(iterate)))
-    try:
-        follow_central_path(iterate, options, observe, monitor, revise=revise)
-    except ConvergenceError:
-        iterate.path.is_cut_short |= not count_remaining_iterations(iterate)
-        raise
+    if not follow_central_path(iterate, options, observe, monitor, lambda each: not has_search_budget(each), revise):
+        raise ConvergenceError(f"the search budget is spent after {iterate.iteration_count} iterations")
