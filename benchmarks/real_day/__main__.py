@@ -123,7 +123,7 @@ def run_intervals(
             sample.summary = json.loads(outcome.files["summary.json"])
             sample.unpriced_counts = security.count_unpriced_violations(outcome.files)
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
-            sample.lacks_plan = sample.summary.get("look_ahead_minutes", 0) < look_ahead_minutes
+            sample.lacks_plan = look_ahead_minutes > 0 and not sample.summary.get("look_ahead_minutes")
             day.advance_storage(outcome.files["ders.parquet"])
         sample.follows_trip = day.has_new_outage(index)
         sample.stored_mwh, sample.is_lead_in = day.stored_kwh.sum() / 1e3, index < indices.start

@@ -7,6 +7,7 @@ from itertools import count
 import numpy as np
 import pytest
 
+from benchmarks.alternatives.early_plan import plan_between_forecasts
 from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table, read_result_directory
 from tdopf.local import solve
 from tdopf.local.solve import LocalSolver, solve_grid
@@ -188,6 +189,13 @@ def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkey
 def test_plan_leaves_time_for_a_slow_binding_solve():
     assert [TimeBudget(90.0).compute_plan_limit(seconds) for seconds in (5, 35, 50)] == [36, 20, 0]
     assert [TimeBudget(90.0).permits_second_solve(seconds, 20) for seconds in (50, 51)] == [True, False]
+
+
+def test_alternative_plans_with_the_previous_forecast(ramped_grid):
+    tables = (f"{HEADER}5,bus.2,150\n10,bus.2,230", f"{HEADER}5,bus.2,150\n10,bus.2,150")
+    with plan_between_forecasts(), LocalSolver(ramped_grid, process_count=1) as solver:
+        *_, files = (solver.solve_forecast(parse_rows(ramped_grid, table)) for table in tables)
+    assert read_column(files, "generators", "p_mw")[2] == pytest.approx(10, abs=0.05)
 
 
 def test_range_that_would_shed_load_is_dropped(tmp_path, monkeypatch):
