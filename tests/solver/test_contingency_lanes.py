@@ -213,3 +213,13 @@ def test_fallback_ends_a_collapse_long_before_its_iteration_limit():
         _, findings, counts = solve_states(solve_public_point("300_ieee"))
     assert (~findings.outages.is_converged).sum() > 50
     assert evaluate_balance.call_count < counts["fallbacks"] * ContingencyOptions().iteration_limit / 2
+
+
+def test_modes_that_cycle_are_settled_one_at_a_time(monkeypatch):
+    point = solve_public_point("118_ieee")
+    expected_states = solve_states(point)[0]
+    monkeypatch.setattr(lane_state, "LIMITED_SITE_CAPACITY", 4)
+    monkeypatch.setattr(power_flow, "_REPETITION_LIMIT", 0)  # The first step counts as a cycle.
+    states, _, counts = solve_states(point, iteration_limit=300)
+    assert 0 < counts["fallbacks"] < len(states) == len(expected_states)
+    assert max(abs(abs(states[outage]) - abs(state)).max() for outage, state in expected_states.items()) < 5e-4

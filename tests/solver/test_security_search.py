@@ -5,10 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from tdopf.model.screening import OutageTable
 from tdopf.model.security import SecurityPolicy
 from tdopf.solver.master import security
 from tdopf.solver.master.security_search import Beginning, Descent, PassResult, continue_descent
-from tdopf.solver.options import SecurityOptions
+from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.security import NetworkScreening, evaluate_security, solve_secured
 from tests.support.transmission_networks import create_network
@@ -81,3 +82,26 @@ def test_dispatch_retreats_from_collapses_that_the_reserve_does_not_prevent(monk
     solution = solve_secured(network, policy)[0].solution
     assert measure_redispatch(solution) < limit_mw
     assert evaluate_security(network, policy, solution).penalty < evaluate_security(network, policy, plain).penalty
+
+
+def test_large_solve_keeps_the_voltages_at_an_outage_that_has_no_power_flow(monkeypatch):
+    network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
+    options, screen_outages = (
+        SolverOptions(security=SecurityOptions(exact_bus_limit=0)),
+        NetworkScreening.screen_outages,
+    )
+    plain_pu = solve_transmission(network).solution.voltage_pu
+    drop_pu = plain_pu - solve_secured(network, policy, options=options)[0].solution.voltage_pu
+    ends = np.column_stack([network.branches.from_index, network.branches.to_index])
+    outage = drop_pu[ends].min(axis=1).argmax()
+
+    def screen_with_collapse(task, point, query, *, may_be_final):
+        findings = screen_outages(
+            task, point, query.select_outages(task.outages[task.outages != outage]), may_be_final=False
+        )
+        unsolved = replace(findings.outages.select_rows([0]), outage=np.array([outage]), is_converged=np.array([False]))
+        return replace(findings, outages=OutageTable.concatenate_rows([findings.outages, unsolved]))
+
+    monkeypatch.setattr(NetworkScreening, "screen_outages", screen_with_collapse)
+    guarded_drop_pu = plain_pu - solve_secured(network, policy, options=options)[0].solution.voltage_pu
+    assert guarded_drop_pu[ends[outage]].max() < drop_pu[ends[outage]].min() / 3

@@ -81,7 +81,7 @@ class PowerFlowSolver:
                 return PowerFlowSolution(x[1::2] * np.exp(1j * x[0::2]), slack)
             is_stalled = not has_switched and error > least_error / 2
             stalled_count += is_stalled
-            if stalled_count > _STALLED_STEP_LIMIT or controls.is_cycling:
+            if stalled_count > _STALLED_STEP_LIMIT or not controls.resolve_cycle():
                 return None
             least_error = np.inf if has_switched else least_error if is_stalled else error
             is_slow = error > options.chord_contraction * previous_error
@@ -140,11 +140,19 @@ class _VoltageControls:
         self._setpoint, self._q_min, self._q_max = setpoint[buses], case.q_min[buses], case.q_max[buses]
         self._side = np.zeros(len(buses), int)  # 1 at the upper limit, -1 at the lower one.
         self._return_count = np.zeros(len(buses), int)
-        self._visit_counts = Counter([self._side.tobytes()])
+        self._visit_counts, self._switches_singly = Counter([self._side.tobytes()]), False
 
-    @property
-    def is_cycling(self) -> bool:
-        return max(*self._visit_counts.values(), self._return_count.max(initial=0)) > _REPETITION_LIMIT
+    def resolve_cycle(self) -> bool:
+        """Return whether the modes may still settle.
+
+        Tightly coupled buses can cycle although a solution exists, because they switch together. From then on, only
+        the first wrong bus switches, at a solved power flow. That rule (Murty's) cycles only if dQ/dV is unstable.
+        """
+        if self._switches_singly:
+            return max(self._visit_counts.values(), default=0) <= 1
+        if max(*self._visit_counts.values(), self._return_count.max(initial=0)) > _REPETITION_LIMIT:
+            self._switches_singly, self._visit_counts = True, Counter()
+        return True
 
     def update_limits(self, voltage: FloatArray) -> None:
         if compute_limits := self._case.compute_limits:
@@ -193,6 +201,9 @@ class _VoltageControls:
         is_returning = self._side * (voltage[buses] - self._setpoint) > setpoint_tolerance
         if not is_solved:
             is_returning &= self._return_count < options.max_return_count
+        if self._switches_singly:
+            is_first = is_solved & (np.cumsum(is_exceeding | is_returning) == 1)
+            is_exceeding, is_returning = is_exceeding & is_first, is_returning & is_first
         self._side[is_exceeding], self._side[is_returning] = np.sign(excess[is_exceeding]), 0
         self._generation[buses[is_exceeding]] = limited[is_exceeding]
         self._return_count += is_returning

@@ -159,7 +159,7 @@ class SecurityPasses:
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
     def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
-        """Reactive power is almost free, so a pass can move it far beyond the range in which inexact rows hold."""
+        """Q is almost free, as is P among equal offers, so a pass can move them far beyond the range of its rows."""
         options, problem = self._options, iterate.problem
         level = self._correction_count - options.undamped_pass_count
         if level < 0 or has_only_exact_rows(iterate):
@@ -226,7 +226,7 @@ class SecurityPasses:
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
         is_exact = self._choose_exact_pairs(iterate, pairs) & (not descent or descent.has_exact_rows(options))
         rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options)
-        if damping:
+        if damping or (self._carried.is_trusted and not has_only_exact_rows(iterate)):
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         elif descent and descent.curvature:
             damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)

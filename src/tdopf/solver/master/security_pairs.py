@@ -107,6 +107,21 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
 
 
+def add_collapse_guards(network: TransmissionNetwork, pairs: Pairs, unsolved: IntegerArray) -> Pairs:
+    """Add a lower voltage limit that just binds at each end of the ``unsolved`` outages that have no pair.
+
+    A collapse hides its outage's low voltages, so nothing else would keep a dispatch from deepening it.
+    """
+    branches, outage = network.branches, np.setdiff1d(unsolved, pairs.outage)
+    ends = np.append([branches.from_index, branches.to_index], [network.generators.bus_index] * 2, axis=1)
+    outage, bus = np.unique([np.tile(outage, 2), ends[:, outage].ravel()], axis=1)
+    limit, flags = VOLTAGE_MIRROR_PU - network.buses.voltage_min_pu[bus], np.zeros(len(bus), np.bool_)
+    monitor, zeros = encode_voltage_monitors(2 * len(branches.from_index), bus, flags), np.zeros(len(bus))
+    guards = Pairs(outage, monitor, limit.astype(complex), limit, zeros + 1, flags, flags, zeros, zeros, flags)
+    pairs = Pairs._make(map(np.append, pairs, guards))
+    return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
+
+
 def assess_pairs(pairs: Pairs, state: RowState, excess_price: FloatArray, error_weight: float) -> Assessment:
     """``excess_price`` is that of each pair's element."""
     rows, indices = pairs.find_rows(state)
@@ -137,7 +152,7 @@ def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions
     distance /= np.where(is_flow, options.candidate_flow_distance, options.candidate_voltage_distance_pu)
     is_binding, rank = pairs.price_share >= BINDING_SHARE, np.arange(len(owner)) - first[owner]
     is_candidate = (rank < options.new_row_count) & (distance < 1)
-    is_selected = is_binding | is_candidate | pairs.has_row & ~pairs.is_solved
+    is_selected = is_binding | is_candidate | ~pairs.is_solved
     # A row is often far from its limit only because a pass has overshot, and the next one would return to it.
     spare = np.flatnonzero(pairs.has_row & ~is_selected)
     is_selected[spare[np.argsort(distance[spare])[: int(options.spare_row_ratio * is_selected.sum()) + 1]]] = True

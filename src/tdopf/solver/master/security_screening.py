@@ -15,6 +15,7 @@ from tdopf.solver.master.security_pairs import (
     Assessment,
     Pairs,
     RowState,
+    add_collapse_guards,
     assess_pairs,
     collect_pairs,
     split_pairs,
@@ -59,7 +60,10 @@ def screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final:
     assessment = assess_pairs(
         pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1), options.error_weight
     )
-    return ScreenedIterate(point, state, pairs, assessment, int(np.count_nonzero(~findings.outages.is_converged)))
+    unsolved = findings.outages.outage[~findings.outages.is_converged]
+    if not has_only_exact_rows(iterate):
+        pairs = add_collapse_guards(point.network, pairs, unsolved)
+    return ScreenedIterate(point, state, pairs, assessment, len(unsolved))
 
 
 def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
