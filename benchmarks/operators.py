@@ -75,6 +75,8 @@ def wait_for_setpoints(operators: list[Operator], forecast_time: str) -> list[fl
                     headers = {"If-None-Match": response.headers["ETag"]}
                 if f'"case_id":"{forecast_time}"'.encode() in body:
                     assert f'"feeder":"{operator.feeder}"'.encode() in body and b'"stale":false' in body
+                    # Its next poll competes with the replies to the others.
+                    (await session.get(path.replace("wait=120", "wait=2"), headers=headers)).release()
                     probes.cancel()
                     return received_at
 
