@@ -550,3 +550,11 @@ def test_page_shows_a_lost_worker_and_a_lost_gateway(cluster, client, grid, page
     expect(page.locator("#latest-state")).to_have_text("unknown")
     cluster.start_node("gateway-1")
     expect(page.locator("#latest-state")).to_have_text("fresh")
+
+
+def test_token_that_is_limited_to_a_grid_sees_it_without_the_clusters_health(page, cluster, client, objectives):
+    page.goto(cluster.urls[1])
+    sign_in(page, client.create_token("page", ["read"], grids=["south"]))
+    expect(page.locator("#dashboard")).to_contain_text(objectives["south"])
+    expect(page.locator("#health")).to_be_hidden()
+    assert "north" not in page.locator("body").inner_text()
