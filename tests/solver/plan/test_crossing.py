@@ -11,7 +11,7 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver
 from tdopf.solver.options import DEFAULT_OPTIONS
-from tdopf.solver.plan.crossing import count_near_intervals, list_surplus_intervals
+from tdopf.solver.plan.crossing import CrossingState, compute_surplus_levels, count_near_intervals, list_searched_intervals
 from testbed.grids import write_grid_directory
 from tests.solver.test_surplus_with_ramps import CASE
 
@@ -45,7 +45,17 @@ def test_night_that_is_entered_while_importing_is_published(tmp_path, offsets):
     ],
 )
 def test_only_an_advisory_surplus_starts_a_search(prices, expected):
-    assert list_surplus_intervals(np.array(prices, float), 3, DEFAULT_OPTIONS) == expected
+    levels = compute_surplus_levels(np.array(prices, float), DEFAULT_OPTIONS, is_secured=False)
+    assert list_searched_intervals(levels, 3) == expected
+
+
+def test_rejected_searches_become_rarer_until_the_surplus_grows():
+    state, searched = CrossingState(), []
+    for index, level in enumerate([100] * 10 + [200]):
+        if state.is_search_due(level):
+            searched.append(index)
+        state = state.record_rejection(level) if index in searched else state.record_case()
+    assert searched == [0, 1, 3, 6, 9, 10]
 
 
 @pytest.mark.parametrize(("minutes", "expected"), [([5, 5, 10, 20, 20, 60], 5), ([120, 120], 2), ([5] * 14, 12)])

@@ -5,6 +5,7 @@ import pytest
 
 from tdopf.model.plan import PlanFailure
 from tdopf.model.security import SecurityPolicy
+from tdopf.solver.interface import SolveError
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
 from tdopf.solver.transmission.newton import NewtonSystem
@@ -24,7 +25,7 @@ from tests.support.transmission_networks import NETWORK_VARIANTS, create_network
 @pytest.mark.parametrize("variant", ["base", "all_generator_features", "dc_lines", "reserves", "polygons"])
 def test_direction_cancels_every_residual_to_first_order(variant):
     horizon, rng = add_battery(create_horizon(NETWORK_VARIANTS[variant](create_network()))), np.random.default_rng(0)
-    problem = HorizonModel(horizon, has_windows=False).build_problem(PLAN_OPTIONS)
+    problem = HorizonModel(horizon).build_problem(PLAN_OPTIONS)
     iterate = build_cold_start(problem)
     iterate.y[:] = rng.normal([50, 0], 0.1, iterate.y.shape)
     iterate.z[:] *= 1e-8 * rng.uniform(0.5, 2, len(iterate.z))  # The Krylov method's tolerance follows the barrier.
@@ -70,6 +71,20 @@ def test_observer_can_abandon_a_plan():
 
     with pytest.raises(TimeoutError):
         solve_plan(create_horizon(create_network()), observe_iteration=abandon_plan)
+
+
+def test_deadline_during_a_search_keeps_the_converged_plan():
+    horizon = update_interval(create_one_bus_horizon([100] * 9, [20]), 1, "generators", 0, cost_polynomial=[0, -99, 0])
+    expected = solve_plan(horizon)
+    first_count = int(expected.solve_path[0].rpartition(":")[2])
+    assert expected.solve_path[1].startswith("plan_search")
+
+    def check_deadline(report):
+        if report.iteration > first_count:
+            raise SolveError("late")
+
+    plan = solve_plan(horizon, observe_iteration=check_deadline)
+    assert (plan.cost, plan.solve_path[1]) == (expected.cost, "plan_budget:failed:1")
 
 
 def test_generator_starts_ramping_for_an_outage_that_binds_later():

@@ -8,7 +8,7 @@ import pytest
 from tdopf.model.plan import DerGroups, FeederCalibration, FeederTotals, Plan
 from tdopf.solver.plan.reduced_feeders import ReducedFeeders
 from tdopf.solver.plan.solve import solve_plan
-from tests.support.horizons import create_batteries, create_one_bus_horizon
+from tests.support.horizons import create_batteries, create_one_bus_horizon, update_interval
 
 
 def add_feeder(horizon, battery_count=1, **battery_values):
@@ -77,8 +77,17 @@ def test_feeder_out_of_service_draws_nothing():
     assert plan.battery_p_mw[0] == pytest.approx((4 - 1) * 0.92 / 0.25, abs=0.01)
 
 
-def test_only_a_near_edge_of_a_window_limits_the_first_hour():
+def test_window_applies_during_the_first_hour():
     horizon = add_feeder(create_one_bus_horizon([100] * 3, [40], durations=[0.5] * 3))
-    feeders = ReducedFeeders(calibrate_feeder(horizon, window_pu=[[0.98], [1.004]]))
-    buses = [feeders.attach_feeders(interval, has_windows=True) for interval in range(3)]
-    assert [(each.voltage_min_pu[0], each.voltage_max_pu[0]) for each in buses] == [(0.94, 1.004)] * 2 + [(0.94, 1.06)]
+    feeders = ReducedFeeders(calibrate_feeder(horizon, window_pu=[[0.98], [1.2]], der_q_mvar=[-0.5]))
+    windows_pu = [feeders.compute_windows(interval)[0] for interval in range(3)]
+    np.testing.assert_allclose(windows_pu, [[0.98 - 0.0075, np.nan]] * 2 + [[np.nan] * 2])
+
+
+@pytest.mark.parametrize(("lowest_pu", "expected_pu"), [(0.9, 0.94), (1.005, 1.0), (1.2, 1.06)])
+def test_window_limits_the_voltage_as_far_as_that_is_feasible(lowest_pu, expected_pu):
+    """The bus's shunt makes the lowest voltage the cheapest."""
+    horizon = add_feeder(create_one_bus_horizon([100] * 2, [40]), discharge_cost_per_mwh=90.0)
+    horizon = update_interval(horizon, 1, "buses", 0, shunt_mw=10)
+    plan = solve_plan(calibrate_feeder(horizon, window_pu=[[lowest_pu], [1.3]]))
+    assert plan.generator_p_mw[1, 0] == pytest.approx(106.5 + 10 * expected_pu**2, abs=1e-3)

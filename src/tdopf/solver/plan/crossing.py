@@ -22,7 +22,6 @@ from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.serial_pool import SerialPool
-from tdopf.solver.transmission.problem import MasterProblem
 
 _NEAR_HOURS = 1.0  # A crossing takes less, so an interval that starts later is no reason to begin one.
 # The dispatches between two minima are infeasible soon after the distant one has become the cheaper. So a crossing
@@ -32,6 +31,8 @@ _SURPLUS_PRICE_RATIO = 2.0  # Of the reference price. A price of P or Q below mi
 _SMALLEST_GAIN = 1e-3  # Of an interval's cost.
 _ITERATION_LIMIT = 40  # Of each run of one interval.
 _LARGEST_STEP_COUNT = 12
+_LARGEST_PRICE_RATIO = 0.8  # A distant minimum relieves a surplus only if its lowest price is within this part.
+_LEVEL_GROWTH, _LARGEST_SKIPPED_COUNT = 1.5, 2
 
 
 class Target(NamedTuple):
@@ -39,36 +40,68 @@ class Target(NamedTuple):
     p_pu: FloatArray  # Per row of an island's formulation.
 
 
+class PlannedInterval(NamedTuple):
+    p_pu: FloatArray
+    lowest_price: float  # Of P or Q, in $/h per unit.
+    has_shortage: bool  # Otherwise it shows that the interval is feasible near ``p_pu``.
+
+
+class CrossingState(NamedTuple):
+    """What one case passes to the next."""
+
+    crossing_count: float = 0.0  # The further cases that cross.
+    # After searches without a gain, this many cases have none, unless the near surplus grows far beyond their level.
+    skipped_count: float = 0.0
+    rejection_count: float = 0.0
+    searched_level: float = 0.0
+
+    def is_search_due(self, near_level: float) -> bool:
+        return not self.skipped_count or near_level > _LEVEL_GROWTH * self.searched_level
+
+    def record_rejection(self, near_level: float) -> "CrossingState":
+        return CrossingState(0.0, min(self.rejection_count, _LARGEST_SKIPPED_COUNT), self.rejection_count + 1, near_level)
+
+    def record_case(self) -> "CrossingState":
+        """Return the state after a case that has crossed, or has skipped its search."""
+        return self._replace(crossing_count=max(self.crossing_count - 1, 0), skipped_count=max(self.skipped_count - 1, 0))
+
+
 def count_near_intervals(duration_hours: FloatArray) -> int:
     """Return how many intervals are *near*, which is at least two."""
     return max(int(np.count_nonzero(duration_hours.cumsum() - duration_hours < _NEAR_HOURS - 1e-9)), 2)
 
 
-def list_surplus_intervals(prices: FloatArray, near_count: int, options: SolverOptions) -> list[int]:
-    """Return the near advisory interval with the most negative of ``prices``, and the first later one, if extreme.
+def compute_surplus_levels(prices: FloatArray, options: SolverOptions, is_secured: bool) -> FloatArray:
+    """Return the magnitude of each advisory interval's most negative price if that is extreme, and otherwise 0.
 
     ``prices`` are [interval, price], of a cost weight of 1. Congestion makes some negative, but others more positive.
+    Priced excesses after outages hide that difference.
     """
     level = -prices.min(axis=1)
-    level[level < np.maximum(prices.max(axis=1), _SURPLUS_PRICE_RATIO * options.reference_price)] = 0.0
-    near, far = level[1:near_count], level[near_count:]
-    return [1 + int(near.argmax())] * bool(near.any()) + (near_count + np.flatnonzero(far)[:1]).tolist()
+    level[level < np.maximum(prices.max(axis=1) * (not is_secured), _SURPLUS_PRICE_RATIO * options.reference_price)] = level[0] = 0.0
+    return level
+
+
+def list_searched_intervals(levels: FloatArray, near_count: int) -> list[int]:
+    """Return the near interval with the highest of the surplus ``levels``, and the first later one with a surplus."""
+    near, far = levels[:near_count], levels[near_count:]
+    return [int(near.argmax())] * bool(near.any()) + (near_count + np.flatnonzero(far)[:1]).tolist()
 
 
 def search_target(
     model: HorizonModel,
     interval: int,
-    planned_pu: FloatArray | None,
+    planned: PlannedInterval | None,
     options: SolverOptions,
     observe: Observer | None,
     path: SolvePath,
 ) -> Target | None:
-    """Return the minimum of ``interval`` alone from a cold start, unless the one near ``planned_pu`` stays cheaper.
+    """Return the minimum of ``interval`` alone from a cold start, unless the one near ``planned`` stays cheaper.
 
     For a near interval, both costs are extrapolated by their prices along the horizon's trend of the load.
     """
     options = replace(options, iteration_limit=_ITERATION_LIMIT, restoration_limit=0)
-    problem, durations = MasterProblem(model.islands[interval], options), model.horizon.duration_hours
+    problem, durations = model.build_interval_problem(interval, options), model.horizon.duration_hours
     iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), path)
     first, own = model.islands[0].buses, model.islands[interval].buses
     load_change = np.column_stack([own.load_mw - first.load_mw, own.load_mvar - first.load_mvar]) / model.base_mva
@@ -86,12 +119,15 @@ def search_target(
     if math.isinf(cost := find_minimum(options.cold_barrier, None)):
         return None
     target = Target(interval, iterate.master.generation[:, 0].copy())
-    if planned_pu is None:
+    if planned is None:
         return target
-    if count_steps(model, target.p_pu, planned_pu) <= 1:
+    tolerated_price = min(iterate.master.y.min() / iterate.cost_scale, 0.0) / _LARGEST_PRICE_RATIO
+    if planned.lowest_price > tolerated_price or count_steps(model, target.p_pu, planned.p_pu) <= 1:
         return None
-    is_cheaper = cost + _SMALLEST_GAIN * abs(cost) < find_minimum(options.local_search_barrier, planned_pu)
-    return target if is_cheaper else None
+    if math.isinf(own_cost := find_minimum(options.local_search_barrier, planned.p_pu)):
+        return target if planned.has_shortage else None
+    is_relieved = iterate.master.y.min() / iterate.cost_scale < tolerated_price  # Without the ramps and the N-1 rows.
+    return target if is_relieved and cost + _SMALLEST_GAIN * abs(cost) < own_cost else None
 
 
 def count_steps(model: HorizonModel, first_pu: FloatArray, second_pu: FloatArray) -> int:

@@ -21,6 +21,7 @@ from tdopf.solver.plan.joined_network import append_generators, join_networks
 from tdopf.solver.plan.ramps import build_ramp_rows, resolve_ramps
 from tdopf.solver.plan.reduced_feeders import ReducedFeeders
 from tdopf.solver.plan.storage import build_storage_chain, compute_rated_power, resolve_energy_limits
+from tdopf.solver.plan.windows import add_windows
 from tdopf.solver.transmission.constraints.catalog import Constraints
 from tdopf.solver.transmission.problem import MasterProblem
 
@@ -30,12 +31,9 @@ _SMALLEST_SIZE_MVA = 1e-4
 
 
 class HorizonModel:
-    """``has_windows`` keeps the buses' voltages within the windows of their feeders.
+    """With ``is_crossing``, no ramp is larger than that from the binding interval; see ``crossing.py``."""
 
-    With ``is_crossing``, no ramp between two intervals is larger than that from the binding one; see ``crossing.py``.
-    """
-
-    def __init__(self, horizon: Horizon, *, has_windows: bool, is_crossing: bool = False) -> None:
+    def __init__(self, horizon: Horizon, *, is_crossing: bool = False) -> None:
         self.horizon, self.feeders = horizon, ReducedFeeders(horizon)
         self.interval_count, self.base_mva = len(horizon.networks), horizon.networks[0].base_mva
         # A later shortage is the best reason to prepare, so a plan sheds load even if no result may.
@@ -59,14 +57,19 @@ class HorizonModel:
         ramp_hours = horizon.duration_hours.clip(max=horizon.duration_hours[0] if is_crossing else np.inf)
         tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, ramp_hours)
         self.batteries = resolve_energy_limits(self._limit_batteries(tables), horizon.duration_hours)
-        self.islands = [self._build_island(index, table, has_windows) for index, table in enumerate(tables)]
+        self.islands = [self._build_island(index, table) for index, table in enumerate(tables)]
 
     def build_problem(self, options: SolverOptions) -> MasterProblem:
         problem, durations = MasterProblem(join_networks(self.islands), options), self.horizon.duration_hours
+        problem = add_windows(problem, np.vstack(list(map(self.feeders.compute_windows, range(self.interval_count)))))
         if not (chains := [chain for chain in self._build_chains() if len(chain.members)]):
             return problem
         coupling = IntervalCoupling(chains, durations / durations.mean(), problem.bus_count)
         return problem.replace_formulation(problem.formulation, Constraints([*problem.constraints.families, coupling]))
+
+    def build_interval_problem(self, interval: int, options: SolverOptions) -> MasterProblem:
+        """Return the problem of one island, without its ramps and energy limits."""
+        return add_windows(MasterProblem(self.islands[interval], options), self.feeders.compute_windows(interval))
 
     def split_rows(self, values: FloatArray) -> FloatArray:
         """Return [interval, row of an island's formulation] of ``values``, which has the joined formulation's rows.
@@ -116,7 +119,7 @@ class HorizonModel:
         charge_value = np.minimum(batteries.charge_value_per_mwh, batteries.discharge_cost_per_mwh)
         return replace(batteries, p_min_mw=range_mw[0], p_max_mw=range_mw[1], charge_value_per_mwh=charge_value)
 
-    def _build_island(self, interval: int, table: Generators, has_windows: bool) -> TransmissionNetwork:
+    def _build_island(self, interval: int, table: Generators) -> TransmissionNetwork:
         network, feeders, feeder = self.horizon.networks[interval], self.feeders, self.added_feeder
         p_range, polynomial, costs = self._build_active_terms(interval)
         own_rows = self.battery_rows[0, self._own_batteries]
@@ -144,7 +147,7 @@ class HorizonModel:
         added = Generators(bus_index, in_service, p_min_mw, p_max_mw, q_range[0], q_range[1], *offers)
         if (reserves := network.reserves) and reserves.shortfall_price_per_mwh is None:
             reserves = replace(reserves, shortfall_price_per_mwh=self.shortage.lost_load_price_per_mwh)
-        buses = feeders.attach_feeders(interval, has_windows)
+        buses = feeders.attach_feeders(interval)
         return append_generators(replace(network, buses=buses, generators=table, reserves=reserves), added, costs)
 
     def _build_active_terms(self, interval: int) -> tuple[FloatArray, FloatArray, ControlCosts]:

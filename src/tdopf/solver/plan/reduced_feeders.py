@@ -15,10 +15,8 @@ _GAIN_RANGE = (0.85, 1.15)  # A ratio of a DER's price to its bus's that is outs
 _SMALLEST_PRICE_PER_MWH = 5.0  # At a smaller bus price, the secondary costs distort that ratio.
 _CURTAILMENT_MARGIN_PER_MWH = 1.0  # DERs that are curtailed at a bus price this far above their offer meet a limit.
 _LARGEST_LOAD_RATIO = 3.0  # Losses follow the load up to this multiple of the calibration's.
-# An edge of a window that is farther from the last voltage only limits a step, since the DERs can move it.
-_LARGEST_EDGE_DISTANCE_PU = 0.008
-_SMALLEST_EDGE_DISTANCE_PU = 0.001
-_TAP_REACH_PU_PER_HOUR = 0.3  # Regulators shift a window at this rate.
+# By this much the whole range of a feeder's Q moves an edge of its window, and so do its taps, which may be at an end.
+_REACTIVE_REACH_PU, _TAP_REACH_PU = 0.01, 0.005
 _WINDOW_HOURS = 1.0  # Windows of the last solution say nothing about intervals that start later.
 
 
@@ -56,27 +54,30 @@ class ReducedFeeders:
         p_max_mw = np.maximum(groups.p_max_mw * used.clip(0, 1), groups.p_min_mw)
         self.group_range_mw = self.in_service[:, groups.feeder_index] * np.array([groups.p_min_mw, p_max_mw])
 
-    def attach_feeders(self, interval: int, has_windows: bool) -> Buses:
-        """Return the buses of ``interval`` with the feeders' loads, and within their windows if ``has_windows``."""
-        horizon, calibration, totals = self._horizon, self._calibration, self._horizon.feeders
-        buses, load_mva = horizon.networks[interval].buses, self.load_mva[interval]
-        buses = replace(
+    def attach_feeders(self, interval: int) -> Buses:
+        """Return the buses of ``interval`` with the feeders' loads."""
+        buses, bus_index = self._horizon.networks[interval].buses, self._horizon.feeders.bus_index
+        return replace(
             buses,
-            load_mw=buses.load_mw + np.bincount(totals.bus_index, load_mva.real, len(buses.number)),
-            load_mvar=buses.load_mvar + np.bincount(totals.bus_index, load_mva.imag, len(buses.number)),
+            load_mw=buses.load_mw + np.bincount(bus_index, self.load_mva[interval].real, len(buses.number)),
+            load_mvar=buses.load_mvar + np.bincount(bus_index, self.load_mva[interval].imag, len(buses.number)),
         )
-        hours = horizon.duration_hours[: interval + 1]
-        if not has_windows or hours[:-1].sum() >= _WINDOW_HOURS:
-            return buses
-        bus_index, (lowest_pu, highest_pu) = totals.bus_index, np.array([buses.voltage_min_pu, buses.voltage_max_pu])
-        voltage_pu = np.where(self.in_service[interval], calibration.voltage_pu, np.nan)
-        distance_pu = abs(calibration.window_pu - voltage_pu).clip(_SMALLEST_EDGE_DISTANCE_PU)
-        distance_pu[distance_pu > _LARGEST_EDGE_DISTANCE_PU] = np.inf
-        distance_pu += _TAP_REACH_PU_PER_HOUR * (hours[0] + hours[:-1].sum()) * totals.has_regulator
-        voltage_pu = voltage_pu.clip(lowest_pu[bus_index], highest_pu[bus_index])
-        np.fmax.at(lowest_pu, bus_index, voltage_pu - distance_pu[0])
-        np.fmin.at(highest_pu, bus_index, voltage_pu + distance_pu[1])
-        return replace(buses, voltage_min_pu=lowest_pu, voltage_max_pu=highest_pu)
+
+    def compute_windows(self, interval: int) -> FloatArray:
+        """Return the voltages [bus, (lowest, highest)] that the feeders admit; NaN beyond the bus's own limit."""
+        horizon, calibration, totals = self._horizon, self._calibration, self._horizon.feeders
+        buses, start_hours = horizon.networks[interval].buses, horizon.duration_hours[:interval].sum()
+        window_pu = np.full((2, len(buses.number)), np.nan)
+        if horizon.has_emergency_limits or start_hours >= _WINDOW_HOURS:
+            return window_pu.T
+        q_range, q_mvar = self.q_range_mvar[:, interval], self.q_reference_mvar[interval]
+        unused = abs(q_range - q_mvar)[::-1] / np.maximum(q_range[1] - q_range[0], np.finfo(float).tiny)
+        reach_pu = _REACTIVE_REACH_PU * unused + _TAP_REACH_PU * totals.has_regulator
+        edge_pu = np.where(self.in_service[interval], calibration.window_pu + [[-1], [1]] * reach_pu, np.nan)
+        np.fmax.at(window_pu[0], totals.bus_index, edge_pu[0])
+        np.fmin.at(window_pu[1], totals.bus_index, edge_pu[1])
+        is_nearer = [window_pu[0] > buses.voltage_min_pu, window_pu[1] < buses.voltage_max_pu]
+        return np.where(is_nearer, window_pu, np.nan).T
 
 
 def _sum_by_feeder(feeder_index: IntegerArray, values: FloatArray, count: int) -> FloatArray:

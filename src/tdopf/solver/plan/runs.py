@@ -1,0 +1,117 @@
+"""One run of the master on a whole horizon: its options, its cost weight and its start."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from enum import StrEnum
+from typing import NamedTuple
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.security_task import SecurityTask
+from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
+from tdopf.solver.master.loop import Observer
+from tdopf.solver.master.path import SolvePath
+from tdopf.solver.master.recovery import choose_cost_weight
+from tdopf.solver.master.run import Run, complete_run
+from tdopf.solver.master.security import SecurityPasses
+from tdopf.solver.master.security_fitting import cover_violations
+from tdopf.solver.master.security_warm_start import detach_rows
+from tdopf.solver.master.shortage import choose_shortage_weight
+from tdopf.solver.master.warm_start import decode_warm_start, has_stored_shortage, start_warm
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.plan.divergence import check_prices
+from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.security import HorizonScreening
+from tdopf.solver.serial_pool import SerialPool
+
+_ITERATION_LIMIT = 120  # Of a run that is not the cold one.
+# Of a large plan's N-1 passes; see ``SecurityOptions``.
+_COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 0.1, 0.03
+_SECURED_WARM_BARRIER = 0.1  # Carried rows were fitted after the last run, so many are violated.
+
+
+class Start(StrEnum):
+    WARM = "plan_warm"
+    COLD = "plan_cold"
+    CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
+    RELAXED = "plan_relaxed"  # Likewise after failures, with small costs.
+    SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
+
+
+class Solution(NamedTuple):
+    model: HorizonModel
+    iterate: CoupledIterate
+    run: Run
+    passes: SecurityPasses | None
+
+    def get_dispatch(self) -> FloatArray:
+        """Return P in per unit, [interval, row of an island's formulation]."""
+        return self.model.split_rows(self.iterate.master.generation[:, 0])
+
+
+class RunInputs(NamedTuple):
+    """What all runs of a plan share."""
+
+    options: SolverOptions
+    security: Sequence[SecurityTask] | None
+    warm_start: bytes | None  # A run from another start takes only the state of the N-1 passes from it.
+    observe: Observer
+    path: SolvePath
+
+
+def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: FloatArray | None) -> Solution | None:
+    """Return None if the warm start is of another horizon or too distant. Raise ``ConvergenceError`` on a failure.
+
+    ``start_pu`` has the form of ``Solution.get_dispatch``.
+    """
+    options = _choose_options(inputs.options, start, model, bool(inputs.security))
+    problem = model.build_problem(options)
+    task = HorizonScreening(model, inputs.security) if inputs.security else None
+    warm_start, carried = detach_rows(inputs.warm_start, problem, task)
+    passes, warm = SecurityPasses(task, options.security, carried) if task else None, None
+    if start == Start.WARM and warm_start:
+        problem = problem.permit_shortage(model.shortage) if has_stored_shortage(problem, warm_start) else problem
+        problem = passes.add_carried_rows(problem) if passes else problem
+        warm = decode_warm_start(problem, warm_start)
+        if warm:
+            cover_violations(problem, warm, options.warm_barrier)
+    iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), inputs.path)
+    weight = min(
+        choose_cost_weight(warm.y if warm else None, options, has_priced_limits=False, is_alternative=False),
+        passes.choose_largest_weight(problem) if passes else 1.0,
+        choose_shortage_weight(iterate, problem.shortage) if problem.shortage else 1.0,
+    )
+    if passes:
+        iterate.options = passes.adapt_options(problem, warm)
+    if start_pu is not None:  # With larger costs, the first steps would leave that dispatch.
+        barrier = options.cold_barrier if start == Start.CROSSING else options.local_search_barrier
+        weight = min(weight, options.scarcity_cost_weight if start == Start.RELAXED else options.extreme_cost_weight)
+        iterate.start(barrier, None, ObjectiveWeights(weight), (), model.join_rows(start_pu))
+    elif start == Start.COLD:
+        iterate.start(options.cold_barrier, None, ObjectiveWeights(weight))
+    elif not (warm and start_warm(iterate, warm, weight)):
+        return None
+
+    def revise_problem(iterate: CoupledIterate) -> bool:
+        return check_prices(iterate) or bool(passes and passes.revise_rows(iterate))
+
+    run = Run(iterate.options, [], model.shortage, inputs.observe, False, revise_problem)
+    complete_run(iterate, run)
+    return Solution(model, iterate, run, passes)
+
+
+def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, is_secured: bool) -> SolverOptions:
+    """A large warm plan is screened once, after its run. The next case's plan has the corrected rows."""
+    options = options if start == Start.COLD else replace(options, iteration_limit=_ITERATION_LIMIT)
+    if not is_secured or model.interval_count * len(model.islands[0].buses.number) <= options.security.exact_bus_limit:
+        return options
+    security = replace(
+        options.security,
+        coarse_pass_limit=0 if start == Start.WARM else _COLD_PASS_LIMIT,
+        final_pass_limit=int(start != Start.WARM),
+        unpriced_tolerance=_UNPRICED_TOLERANCE,
+        final_tolerance=_UNPRICED_TOLERANCE,
+        relative_gap=_RELATIVE_GAP,
+        largest_relative_gap=_RELATIVE_GAP,
+    )
+    return replace(options, security=security, warm_barrier=_SECURED_WARM_BARRIER)
