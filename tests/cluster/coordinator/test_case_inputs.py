@@ -60,6 +60,7 @@ async def leader():
         return ParseReply(parse_forecast(job.table, job.index, job.source))
 
     catalog = SimpleNamespace(
+        read_result_manifest=mock.AsyncMock(return_value=SimpleNamespace(files=files)),
         read_result_file=mock.AsyncMock(side_effect=lambda _, name: files[name]),
         watched_grids={},
         get_table_version=lambda: TABLE_VERSION,
