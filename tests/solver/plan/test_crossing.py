@@ -11,7 +11,12 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver
 from tdopf.solver.options import DEFAULT_OPTIONS
-from tdopf.solver.plan.crossing import CrossingState, compute_surplus_levels, count_near_intervals, list_searched_intervals
+from tdopf.solver.plan.crossing import (
+    CrossingState,
+    compute_surplus_levels,
+    count_near_intervals,
+    list_searched_intervals,
+)
 from testbed.grids import write_grid_directory
 from tests.solver.test_surplus_with_ramps import CASE
 

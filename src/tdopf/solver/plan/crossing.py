@@ -59,11 +59,15 @@ class CrossingState(NamedTuple):
         return not self.skipped_count or near_level > _LEVEL_GROWTH * self.searched_level
 
     def record_rejection(self, near_level: float) -> "CrossingState":
-        return CrossingState(0.0, min(self.rejection_count, _LARGEST_SKIPPED_COUNT), self.rejection_count + 1, near_level)
+        return CrossingState(
+            0.0, min(self.rejection_count, _LARGEST_SKIPPED_COUNT), self.rejection_count + 1, near_level
+        )
 
     def record_case(self) -> "CrossingState":
         """Return the state after a case that has crossed, or has skipped its search."""
-        return self._replace(crossing_count=max(self.crossing_count - 1, 0), skipped_count=max(self.skipped_count - 1, 0))
+        return self._replace(
+            crossing_count=max(self.crossing_count - 1, 0), skipped_count=max(self.skipped_count - 1, 0)
+        )
 
 
 def count_near_intervals(duration_hours: FloatArray) -> int:
@@ -78,7 +82,9 @@ def compute_surplus_levels(prices: FloatArray, options: SolverOptions, is_secure
     Priced excesses after outages hide that difference.
     """
     level = -prices.min(axis=1)
-    level[level < np.maximum(prices.max(axis=1) * (not is_secured), _SURPLUS_PRICE_RATIO * options.reference_price)] = level[0] = 0.0
+    level[
+        level < np.maximum(prices.max(axis=1) * (not is_secured), _SURPLUS_PRICE_RATIO * options.reference_price)
+    ] = level[0] = 0.0
     return level
 
 
