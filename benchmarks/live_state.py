@@ -35,13 +35,11 @@ def measure_switching(job: GridJob, directory: Path, options: argparse.Namespace
         job.measure_forecast()
     for definition in definitions[: options.repeats]:
         line = import_circuit(definition.model_path).circuit.lines.name[-1].decode()
-        heads = job.client.get_result(job.name).read_table("boundaries")
-        variants = {
-            "plain": heads[["feeder"]][:0].assign(element=""),
-            "one switch": pd.DataFrame({"feeder": [definition.parameters.name], "element": line, "in_service": False}),
-            "every head measured": heads[["feeder"]].assign(element="feeder", measured_p_mw=heads.p_mw),
-        }
-        for name, rows in variants.items():
+        switch = pd.DataFrame({"feeder": [definition.parameters.name], "element": line, "in_service": False})
+        for name in ("plain", "one switch", "every head measured"):
+            heads = job.client.get_result(job.name).read_table("boundaries")
+            measured = heads[["feeder"]].assign(element="feeder", measured_p_mw=heads.p_mw)
+            rows = {"plain": switch[:0], "one switch": switch}.get(name, measured)
             forecast_time, table = job.take_forecast()
             seconds[name].append(job.measure_submission(forecast_time, append_rows(table, rows)).latency_seconds)
     return seconds
