@@ -75,6 +75,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The release check of N-1 security](decisions/security-release-check.md)
 - [Reserves and interfaces](decisions/reserves-and-interfaces.md)
 - [Batteries' separate offers, and transmission batteries](decisions/battery-offers.md)
+- [A feeder's switches and head measurement](decisions/live-feeder-state.md)
 
 ### Models and files
 

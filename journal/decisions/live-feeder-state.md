@@ -21,7 +21,7 @@ A load transfer often keeps every size that a warm start's signature compares, s
 
 ## Checks
 
-Ten random sets of states on each of 13 public feeders, each solved and replayed in the engine: voltages agree within 3e-7 pu. The first export failed on four feeders, with errors
+Ten random sets of states on each of 14 public feeders: one was refused for a lone phase, and the others were solved and replayed in the engine, within 3e-7 pu. The first export failed on four feeders, with errors
 up to 60 pu. A monitor on a disabled element keeps its bus in the engine's matrix, which is then singular, so the export disables the meters too.
 
 `benchmarks.live_state switching` on the generated grid (12,000 buses, 2,400 feeders, seed 6102), three workers on three cores of a busy machine, five forecasts of each kind:
