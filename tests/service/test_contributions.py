@@ -1,6 +1,7 @@
 """A distribution operator's loop: its rows reach the forecast, never cost the interval, and it reads its setpoints."""
 
 import io
+import re
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -205,6 +206,6 @@ def test_commands_contribute_and_show_the_status(cluster, client, grid, tmp_path
     assert "pending" in run_tdopf("contribute", grid, tmp_path / "rows.csv", *options, cluster=cluster)
     publish_forecast(client, grid, 0)
     assert "merged" in run_tdopf("contribute", grid, "--withdraw", "radial", *options, cluster=cluster)
-    assert "Contribution  merged" in run_tdopf("feeder", grid, "radial", "--token", token, cluster=cluster)
+    assert re.search("Contribution +merged", run_tdopf("feeder", grid, "radial", "--token", token, cluster=cluster))
     assert "1 merged, 0 excluded" in run_tdopf("status", grid, "latest", cluster=cluster)
     assert grid in run_tdopf("contributions", grid, "latest", cluster=cluster)

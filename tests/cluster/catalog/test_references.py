@@ -15,7 +15,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, Page, PageEntry, encode_blob
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
-from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridRecord, ModelVersion
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, FeederContributions, GridRecord, ModelVersion
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.formats.result.files import NODES_FILE
@@ -49,6 +49,7 @@ class FilledGrid:
             studies: self.create_record(CaseRecord),
             keys.format_model_key(record.name, 1): self.create_record(ModelVersion),
             keys.BATCHES + record.name: self.create_record(BatchRecord),
+            keys.format_contribution_prefix(record.name): self.create_record(FeederContributions),
             keys.ARCHIVES + record.name: self.create_record(ArchiveRoot),
         }
         self.snapshot = GridSnapshot(record, {key: json.encode(value).decode() for key, value in values.items()})

@@ -32,11 +32,13 @@ async def test_limit_of_the_host_is_no_input_error(monkeypatch, error, is_own_li
         patch.setattr(parser_process, "parse_forecast", mock.Mock(side_effect=error))
         if not has_threads:
             patch.setattr("threading.Thread.start", mock.Mock(side_effect=RuntimeError("can't start new thread")))
-        assert not parser_process._answer_request(None, mock.Mock(), mock.Mock(target_kind=[]))
+        assert not parser_process._answer_request(
+            None, mock.Mock(contributions=[], is_contribution=False), mock.Mock(target_kind=[])
+        )
     reply = decode_value(frames[0], parser_process.ParseReply)
     pool._partitions.get_partition().submit_job = mock.AsyncMock(return_value=reply)
     with pytest.raises(expected_type):
-        await parser_pool.ParserPool.parse_table(pool, mock.Mock())
+        await parser_pool.ParserPool.parse_table(pool, mock.Mock(is_contribution=False))
 
 
 @pytest.mark.anyio

@@ -5,6 +5,7 @@ One etcd key holds a feeder's contributions for a few times, so that no operator
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, fields
 from datetime import datetime
 
 from msgspec import DecodeError, Struct, json
@@ -48,8 +49,9 @@ class MergeRecord(Struct, frozen=True):
         return self.exclude_feeders(dict.fromkeys((each.feeder for each in self.merged), reason))
 
 
-class MergedTable(Struct, frozen=True):
-    """The fields of a ``CaseRecord`` that describe its table."""
+@dataclass(frozen=True, slots=True)
+class MergedTable:
+    """The fields of a ``CaseRecord`` that describe its table. Only that record is stored."""
 
     forecast: BlobRef
     submitted_forecast: BlobRef | None = None
@@ -59,10 +61,10 @@ class MergedTable(Struct, frozen=True):
 
     @classmethod
     def from_case(cls, case: CaseRecord) -> "MergedTable":
-        return cls(*(getattr(case, name) for name in cls.__struct_fields__))
+        return cls(*(getattr(case, each.name) for each in fields(cls)))
 
     def apply_to_case(self, case: CaseRecord) -> CaseRecord:
-        return replace(case, **{name: getattr(self, name) for name in self.__struct_fields__})
+        return replace(case, **{each.name: getattr(self, each.name) for each in fields(self)})
 
 
 async def store_merge_record(blobs: BlobClient, record: MergeRecord) -> BlobRef:
