@@ -158,9 +158,13 @@ def raise_error(*_, **__):
     raise ZeroDivisionError
 
 
-def require_surplus(*arguments, solve_plan=policy.solve_plan, **options):
-    plan = solve_plan(*arguments, **options)
-    return replace(plan, transfer=replace(plan.transfer, generator_p_min_mw=np.full(3, 90.0)))
+def replace_transfer(solve_plan=policy.solve_plan, **values):
+    def solve_and_replace(*arguments, **options):
+        plan = solve_plan(*arguments, **options)
+        arrays = {f"generator_{name}": np.full(3, value) for name, value in values.items()}
+        return replace(plan, transfer=replace(plan.transfer, **arrays))
+
+    return solve_and_replace
 
 
 @pytest.mark.parametrize(
@@ -168,7 +172,7 @@ def require_surplus(*arguments, solve_plan=policy.solve_plan, **options):
     [
         (fail_to_converge, "did not converge"),
         (raise_error, "ZeroDivisionError"),
-        (require_surplus, "the binding interval failed: infeasible"),
+        (replace_transfer(cost_per_mwh=1e300), "with its terms, the binding interval failed"),
         (TimeBudget(90.0), "the plan was not ready within 36 s"),
         (TimeBudget(start_count=2), "the case was interrupted 2 times"),
     ],
@@ -188,7 +192,7 @@ def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkey
 
 def test_plan_leaves_time_for_a_slow_binding_solve():
     assert [TimeBudget(90.0).compute_plan_limit(seconds) for seconds in (5, 35, 50)] == [36, 20, 0]
-    assert [TimeBudget(90.0).permits_second_solve(seconds, 20) for seconds in (50, 51)] == [True, False]
+    assert [TimeBudget(90.0).permits_solves(seconds, 20) for seconds in (50, 51)] == [True, False]
 
 
 def test_alternative_plans_with_the_previous_forecast(ramped_grid):
@@ -198,11 +202,11 @@ def test_alternative_plans_with_the_previous_forecast(ramped_grid):
     assert read_column(files, "generators", "p_mw")[2] == pytest.approx(10, abs=0.05)
 
 
-def test_range_that_would_shed_load_is_dropped(tmp_path, monkeypatch):
-    def limit_output(*arguments, solve_plan=policy.solve_plan, **options):
-        plan = solve_plan(*arguments, **options)
-        return replace(plan, transfer=replace(plan.transfer, generator_p_max_mw=np.full(3, 45.0)))
-
-    monkeypatch.setattr(policy, "solve_plan", limit_output)
-    summary = read_summary(solve_rows(read_two_bus_grid(tmp_path, shortage={}), PEAK))
+@pytest.mark.parametrize(
+    ("settings", "reason"), [({"shortage": {}}, "more load was shed than planned"), ({}, "was infeasible")]
+)
+def test_ranges_that_leave_a_deficit_are_dropped(tmp_path, monkeypatch, settings, reason):
+    monkeypatch.setattr(policy, "solve_plan", replace_transfer(p_max_mw=45.0))
+    summary = read_summary(solve_rows(read_two_bus_grid(tmp_path, **settings), PEAK))
     assert (summary["unserved_mw"], summary["look_ahead_minutes"]) == (0, 10)
+    assert "ranges are not applied" in summary["warnings"][0] and reason in summary["warnings"][0]

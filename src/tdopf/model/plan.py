@@ -93,7 +93,6 @@ class Horizon:
     batteries: Batteries
     calibration: FeederCalibration | None = None
     shortage: ShortagePolicy | None = None
-    has_emergency_limits: bool = False  # The feeders may exceed their normal limits, and so their voltage windows.
 
 
 @dataclass(frozen=True, slots=True)

@@ -102,7 +102,6 @@ def build_horizon(
         batteries=(batteries := _join_batteries(header, networks, reduced)),
         calibration=_calibrate_feeders(reduced, groups, batteries, exact) if exact else None,
         shortage=settings.shortage,
-        has_emergency_limits=settings.emergency_limits is not None,
     )
 
 

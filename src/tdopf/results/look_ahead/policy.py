@@ -32,7 +32,7 @@ from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.screening import ScreeningPool
 from tdopf.results.security import CaseScreening
-from tdopf.solver.interface import MasterResult, SolveError
+from tdopf.solver.interface import InfeasibleError, MasterResult, SolveError
 from tdopf.solver.master.path import Outcome, SolvePath
 from tdopf.solver.plan.solve import solve_plan
 
@@ -163,15 +163,27 @@ class _Planner:
             raise self._create_late_error() from None
         self._warm_start = plan.warm_start
         try:
-            planned = await executor.compute(partial(self._add_plan, horizon, plan, has_ranges=True))
-            solved = await self._solve_binding(planned, self._check_binding_time)
-            has_time = budget.permits_second_solve(self._get_elapsed_seconds(), self._solve_seconds)
-            if has_time and _may_shed_for_ranges(planned, solved.master, plan):
-                planned = await executor.compute(partial(self._add_plan, horizon, plan, has_ranges=False))
-                solved = await self._solve_binding(planned, self._check_binding_time)
+            return await self._apply_plan(horizon, plan)
         except SolveError as error:
-            raise _NoPlanError(f"with its ranges and offers, the binding interval failed: {error}") from error
-        return solved
+            raise _NoPlanError(f"with its terms, the binding interval failed: {error}") from error
+
+    async def _apply_plan(self, horizon: Horizon, plan: Plan) -> SolvedCase:
+        """Drop the ranges if they may do harm. The offers alone cannot make a case infeasible."""
+        planned = await self._executor.compute(partial(self._add_plan, horizon, plan, ""))
+        try:
+            solved = await self._solve_binding(planned, self._check_binding_time)
+            if not (_may_shed_for_ranges(planned, solved.master, plan) and self._has_time_for_solves(1)):
+                return solved
+            reason = "more load was shed than planned"
+        except InfeasibleError:
+            if np.isnan(_get_ranges(planned)).all() or not self._has_time_for_solves(2):
+                raise
+            reason = "the binding interval was infeasible"
+        planned = await self._executor.compute(partial(self._add_plan, horizon, plan, reason))
+        return await self._solve_binding(planned, self._check_binding_time)
+
+    def _has_time_for_solves(self, count: int) -> bool:
+        return self._budget.permits_solves(self._get_elapsed_seconds(), count * self._solve_seconds)
 
     async def solve_without_plan(self, reason: str) -> SolvedCase:
         warnings = (*self._forecast.warnings, f"{FALLBACK_WARNING}: {reason}")
@@ -231,12 +243,18 @@ class _Planner:
             raise _NoPlanError(plan.reason)
         return horizon, plan
 
-    def _add_plan(self, horizon: Horizon, plan: Plan, *, has_ranges: bool) -> Case:
+    def _add_plan(self, horizon: Horizon, plan: Plan, reason_without_ranges: str) -> Case:
+        forecast = self._forecast
+        if reason_without_ranges:
+            warning = f"the look-ahead plan's generator ranges are not applied: with them, {reason_without_ranges}"
+            forecast = replace(forecast, warnings=(*forecast.warnings, warning))
         header, offsets = self._case.header, list_offsets(self._forecast)
         batteries, digest = list_der_batteries(header, self._reduced), compute_inputs_digest(self._case.identity)
-        rows = build_term_rows(horizon, plan, batteries, float(offsets[-1]), digest, has_ranges=has_ranges)
+        rows = build_term_rows(
+            horizon, plan, batteries, float(offsets[-1]), digest, has_ranges=not reason_without_ranges
+        )
         return replace(
-            self._create_case(self._forecast, rows),
+            self._create_case(forecast, rows),
             advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
             plan_path=plan.solve_path,
         )
@@ -268,6 +286,10 @@ def _may_shed_for_ranges(case: Case, master: MasterResult, plan: Plan) -> bool:
     solution = master.unpriced_solution
     if solution.shed_mva is None or solution.shed_mva.real.sum() <= plan.unserved_mw[0] + _POWER_TOLERANCE_MW:
         return False
+    return bool((abs(solution.generator_p_mw - _get_ranges(case)) < _POWER_TOLERANCE_MW).any())
+
+
+def _get_ranges(case: Case) -> FloatArray:
+    """Return the MW [(lowest, highest), generator] that the plan sets, with NaN elsewhere."""
     assert case.plan_terms is not None
-    bounds_mw = np.array([case.plan_terms.generator_columns[name] for name in RANGE_COLUMNS])
-    return bool((abs(solution.generator_p_mw - bounds_mw) < _POWER_TOLERANCE_MW).any())
+    return np.array([case.plan_terms.generator_columns[name] for name in RANGE_COLUMNS])

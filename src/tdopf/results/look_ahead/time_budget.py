@@ -31,5 +31,5 @@ class TimeBudget:
         """Return whether a binding solve with a plan may continue after one of its runs has failed."""
         return elapsed_seconds <= _FAILED_RUN_FRACTION * self.remaining_seconds
 
-    def permits_second_solve(self, elapsed_seconds: float, solve_seconds: float) -> bool:
+    def permits_solves(self, elapsed_seconds: float, solve_seconds: float) -> bool:
         return elapsed_seconds + _SOLVE_MARGIN_FACTOR * solve_seconds <= self.remaining_seconds

@@ -68,7 +68,7 @@ class ReducedFeeders:
         horizon, calibration, totals = self._horizon, self._calibration, self._horizon.feeders
         buses, start_hours = horizon.networks[interval].buses, horizon.duration_hours[:interval].sum()
         window_pu = np.full((2, len(buses.number)), np.nan)
-        if horizon.has_emergency_limits or start_hours >= _WINDOW_HOURS:
+        if start_hours >= _WINDOW_HOURS:
             return window_pu.T
         q_range, q_mvar = self.q_range_mvar[:, interval], self.q_reference_mvar[interval]
         unused = abs(q_range - q_mvar)[::-1] / np.maximum(q_range[1] - q_range[0], np.finfo(float).tiny)
