@@ -76,6 +76,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Reserves and interfaces](decisions/reserves-and-interfaces.md)
 - [Batteries' separate offers, and transmission batteries](decisions/battery-offers.md)
 - [A feeder's switches and head measurement](decisions/live-feeder-state.md)
+- [A battery's duty in its own feeder](decisions/local-duty.md)
 
 ### Models and files
 
@@ -165,6 +166,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [What the fixes of 7f6e97a7's known bugs cost at full scale](measurements/cost-of-the-known-bugs-fixes.md)
 - [Full-scale measurements of N-1 security and the faster solver](measurements/one-run-at-full-scale.md)
 - [Where a feeder's interval goes](measurements/feeder-profile.md)
+- [Where the time goes](measurements/time-breakdown.md)
 
 ## Bugs found in 7f6e97a7
 
