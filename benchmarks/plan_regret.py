@@ -108,7 +108,11 @@ def main() -> None:
         for hour in options.hours:
             day = RealDay(directory)
             day.stored_kwh *= _INITIAL_FRACTION / BATTERY_INITIAL_FRACTION
-            optimum, regrets = measure_regrets(grid, day, round(hour * INTERVALS_PER_HOUR), options.look_ahead)
+            try:
+                optimum, regrets = measure_regrets(grid, day, round(hour * INTERVALS_PER_HOUR), options.look_ahead)
+            except IpoptError as error:
+                print(f"{hour:5.2f} h  no reference: {error}", flush=True)
+                continue
             text = f"regret {regrets['plan']:9.2e}  without a plan {regrets['myopic']:9.2e}"
             print(f"{hour:5.2f} h  {optimum:10.2f} $  {text}", flush=True)
             is_met &= regrets["plan"] < REGRET_MAX

@@ -50,7 +50,7 @@ def test_night_that_is_entered_while_importing_is_published(tmp_path, offsets):
     ],
 )
 def test_only_an_advisory_surplus_starts_a_search(prices, expected):
-    levels = compute_surplus_levels(np.array(prices, float), DEFAULT_OPTIONS, is_secured=False)
+    levels = compute_surplus_levels(np.array(prices, float), DEFAULT_OPTIONS, is_suspected=False)
     assert list_searched_intervals(levels, 3) == expected
 
 
@@ -59,7 +59,7 @@ def test_rejected_searches_become_rarer_until_the_surplus_grows():
     for index, level in enumerate([100] * 10 + [200]):
         if state.is_search_due(level):
             searched.append(index)
-        state = state.record_rejection(level) if index in searched else state.record_case()
+        state = state.record_rejection(level) if index in searched else state.record_skipped_search()
     assert searched == [0, 1, 3, 6, 9, 10]
 
 

@@ -6,6 +6,7 @@ import pytest
 from tdopf.model.plan import PlanFailure
 from tdopf.model.security import SecurityPolicy
 from tdopf.solver.interface import SolveError
+from tdopf.solver.plan import coupling
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
 from tdopf.solver.transmission.newton import NewtonSystem
@@ -23,12 +24,13 @@ from tests.support.transmission_networks import NETWORK_VARIANTS, create_network
 
 
 @pytest.mark.parametrize("variant", ["base", "all_generator_features", "dc_lines", "reserves", "polygons"])
-def test_direction_cancels_every_residual_to_first_order(variant):
+def test_direction_cancels_every_residual_to_first_order(variant, monkeypatch):
+    monkeypatch.setattr(coupling, "_ERROR_FRACTION", 0.0)  # The Krylov method then has its smallest tolerance.
     horizon, rng = add_battery(create_horizon(NETWORK_VARIANTS[variant](create_network()))), np.random.default_rng(0)
     problem = HorizonModel(horizon).build_problem(PLAN_OPTIONS)
     iterate = build_cold_start(problem)
     iterate.y[:] = rng.normal([50, 0], 0.1, iterate.y.shape)
-    iterate.z[:] *= 1e-8 * rng.uniform(0.5, 2, len(iterate.z))  # The Krylov method's tolerance follows the barrier.
+    iterate.z[:] *= 1e-8 * rng.uniform(0.5, 2, len(iterate.z))
     iterate.s[:] *= 1e-9
     system = NewtonSystem(problem.evaluate_point(iterate))
     direction = system.compute_direction(1e-9)

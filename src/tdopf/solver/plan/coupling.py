@@ -32,8 +32,9 @@ from tdopf.solver.transmission.constraints.family import (
 from tdopf.solver.transmission.formulation import Formulation
 
 _ROW_KEY_BITS = 12  # A key is a device's first member, and then its row and side.
-_TOLERANCE_RANGE_PU = (2e-8, 1e-3)  # A step leaves an imbalance of the barrier, within this range,
-_RELATIVE_TOLERANCE_RANGE = (1e-12, 1e-2)  # and within these parts of the imbalance without the Krylov method.
+_ERROR_FRACTION = 0.1  # A step leaves an imbalance of this part of the point's error,
+_TOLERANCE_RANGE_PU = (1e-6, 1e-2)  # within this range,
+_RELATIVE_TOLERANCE_RANGE = (1e-12, 0.1)  # and within these parts of the imbalance without the Krylov method.
 
 
 class IntervalCoupling(ConstraintFamily):
@@ -144,7 +145,7 @@ class _ChainElimination(IterativeElimination):
         right_hand_side: FloatArray,
         solve_condensed: Callable[[FloatArray], FloatArray],
         force_unknown: IntegerArray | None,
-        barrier: float,
+        error: float,
     ) -> CoupledStep:
         """The Krylov method's unknowns are the injections that are due to the forces of other intervals."""
         if not self._solver:
@@ -166,7 +167,9 @@ class _ChainElimination(IterativeElimination):
         imbalance = injection @ steps
         norm = float(np.linalg.norm(imbalance))
         smallest, largest = (each * norm for each in _RELATIVE_TOLERANCE_RANGE)
-        if norm > (tolerance := float(np.clip(np.clip(barrier, *_TOLERANCE_RANGE_PU), smallest, largest))):
+        if norm > (
+            tolerance := float(np.clip(np.clip(_ERROR_FRACTION * error, *_TOLERANCE_RANGE_PU), smallest, largest))
+        ):
             right_hand_side.reshape(-1)[unknowns] += solver.solve_system(multiply_matrix, imbalance, tolerance)
             solution = solve_condensed(right_hand_side)
             steps, row_steps = self._compute_remote_steps(gathering @ solution.take(unknowns) - reduced_gradient)

@@ -1,18 +1,20 @@
-"""The search for a distant minimum that the dispatch must start moving to; see journal/plan-night-crossing.md.
+"""The search for a distant minimum, and the start toward it; see journal/decisions/plan-night-crossing.md.
 
 At light load, flows absorb a region's reactive surplus in either direction. The importing minimum can become
 infeasible, and the dispatches between it and the exporting one do so earlier. Between two long intervals a plan would
-step over those, and so postpone the crossing in every case. While it *crosses*, every ramp is that of one short step.
+step over those, and so postpone the crossing in every case. While it *crosses*, every ramp is that of one short step,
+and each case stays near the *route* of the last one. Otherwise it would return, as the distant minimum is still dearer.
 """
 
 import math
 from contextlib import suppress
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.plan import Horizon
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
@@ -22,6 +24,8 @@ from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.transmission.formulation import get_generator_entries
+from tdopf.solver.transmission.problem import compute_nominal_ranges
 
 _NEAR_HOURS = 1.0  # A crossing takes less, so an interval that starts later is no reason to begin one.
 # The dispatches between two minima are infeasible soon after the distant one has become the cheaper. So a crossing
@@ -30,6 +34,7 @@ _TREND_HOURS, _LARGEST_TREND_RATIO = 1.0, 3.0
 _SURPLUS_PRICE_RATIO = 2.0  # Of the reference price. A price of P or Q below minus this starts a search.
 _SMALLEST_GAIN = 1e-3  # Of an interval's cost.
 _ITERATION_LIMIT = 40  # Of each run of one interval.
+_TOLERANCES: dict[str, Any] = {"final_barrier_range": (1e-5, 1e-5), "primal_tolerance": 1e-3, "dual_tolerance": 1e-4}
 _LARGEST_STEP_COUNT = 12
 _LARGEST_PRICE_RATIO = 0.8  # A distant minimum relieves a surplus only if its lowest price is within this part.
 _LEVEL_GROWTH, _LARGEST_SKIPPED_COUNT = 1.5, 2
@@ -54,6 +59,26 @@ class CrossingState(NamedTuple):
     skipped_count: float = 0.0
     rejection_count: float = 0.0
     searched_level: float = 0.0
+    route_pu: FloatArray = np.empty((0, 0))  # While it crosses: the last plan's P, [interval, row of an island].
+
+    def encode_state(self) -> bytes:
+        return np.concatenate([self[:-1], self.route_pu.shape, self.route_pu], axis=None).tobytes()
+
+    @classmethod
+    def decode_state(cls, data: bytes) -> tuple["CrossingState", bytes]:
+        """Return the state at the start of ``data``, and the remaining bytes."""
+        values, start = np.frombuffer(data), len(cls._fields) + 1
+        *counts, row_count, column_count = values[:start].tolist()
+        end = start + int(row_count * column_count)
+        return cls._make([*counts, values[start:end].reshape(int(row_count), int(column_count))]), values[
+            end:
+        ].tobytes()
+
+    def shift_route(self, horizon: Horizon, row_count: int) -> FloatArray | None:
+        """Return the route one step further, or None unless it is being crossed and has islands of ``row_count``."""
+        if not self.crossing_count or self.route_pu.shape[1] != row_count:
+            return None
+        return self.route_pu[np.minimum(np.arange(len(horizon.networks)) + 1, len(self.route_pu) - 1)]
 
     def is_search_due(self, near_level: float) -> bool:
         return not self.skipped_count or near_level > _LEVEL_GROWTH * self.searched_level
@@ -63,11 +88,8 @@ class CrossingState(NamedTuple):
             0.0, min(self.rejection_count, _LARGEST_SKIPPED_COUNT), self.rejection_count + 1, near_level
         )
 
-    def record_case(self) -> "CrossingState":
-        """Return the state after a case that has crossed, or has skipped its search."""
-        return self._replace(
-            crossing_count=max(self.crossing_count - 1, 0), skipped_count=max(self.skipped_count - 1, 0)
-        )
+    def record_skipped_search(self) -> "CrossingState":
+        return CrossingState(0.0, self.skipped_count - 1, self.rejection_count, self.searched_level)
 
 
 def count_near_intervals(duration_hours: FloatArray) -> int:
@@ -75,15 +97,16 @@ def count_near_intervals(duration_hours: FloatArray) -> int:
     return max(int(np.count_nonzero(duration_hours.cumsum() - duration_hours < _NEAR_HOURS - 1e-9)), 2)
 
 
-def compute_surplus_levels(prices: FloatArray, options: SolverOptions, is_secured: bool) -> FloatArray:
+def compute_surplus_levels(prices: FloatArray, options: SolverOptions, is_suspected: BoolArray | bool) -> FloatArray:
     """Return the magnitude of each advisory interval's most negative price if that is extreme, and otherwise 0.
 
     ``prices`` are [interval, price], of a cost weight of 1. Congestion makes some negative, but others more positive.
-    Priced excesses after outages hide that difference.
+    That does not count in an interval that ``is_suspected``.
     """
     level = -prices.min(axis=1)
     level[
-        level < np.maximum(prices.max(axis=1) * (not is_secured), _SURPLUS_PRICE_RATIO * options.reference_price)
+        level
+        < np.maximum(np.where(is_suspected, 0.0, prices.max(axis=1)), _SURPLUS_PRICE_RATIO * options.reference_price)
     ] = level[0] = 0.0
     return level
 
@@ -102,11 +125,12 @@ def search_target(
     observe: Observer | None,
     path: SolvePath,
 ) -> Target | None:
-    """Return the minimum of ``interval`` alone from a cold start, unless the one near ``planned`` stays cheaper.
+    """Return another minimum of ``interval`` alone, unless the one near ``planned`` stays cheaper.
 
+    The runs start from the mirrored dispatch, and cold.
     For a near interval, both costs are extrapolated by their prices along the horizon's trend of the load.
     """
-    options = replace(options, iteration_limit=_ITERATION_LIMIT, restoration_limit=0)
+    options = replace(options, iteration_limit=_ITERATION_LIMIT, restoration_limit=0, **_TOLERANCES)
     problem, durations = model.build_interval_problem(interval, options), model.horizon.duration_hours
     iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), path)
     first, own = model.islands[0].buses, model.islands[interval].buses
@@ -122,13 +146,18 @@ def search_target(
             return iterate.compute_objective() + float((iterate.master.y * load_change).sum()) / iterate.cost_scale
         return math.inf
 
-    if math.isinf(cost := find_minimum(options.cold_barrier, None)):
-        return None
-    target = Target(interval, iterate.master.generation[:, 0].copy())
     if planned is None:
-        return target
-    tolerated_price = min(iterate.master.y.min() / iterate.cost_scale, 0.0) / _LARGEST_PRICE_RATIO
-    if planned.lowest_price > tolerated_price or count_steps(model, target.p_pu, planned.p_pu) <= 1:
+        is_found = math.isfinite(find_minimum(options.cold_barrier, None))
+        return Target(interval, iterate.master.generation[:, 0].copy()) if is_found else None
+    midpoint_pu = get_generator_entries(problem.formulation, compute_nominal_ranges(problem.formulation)[0])[:, 0]
+    for dispatch in (2 * midpoint_pu - planned.p_pu, None):
+        if math.isinf(cost := find_minimum(options.cold_barrier, dispatch)):
+            continue
+        target = Target(interval, iterate.master.generation[:, 0].copy())
+        tolerated_price = min(iterate.master.y.min() / iterate.cost_scale, 0.0) / _LARGEST_PRICE_RATIO
+        if planned.lowest_price < tolerated_price and count_steps(model, target.p_pu, planned.p_pu) > 1:
+            break
+    else:
         return None
     if math.isinf(own_cost := find_minimum(options.local_search_barrier, planned.p_pu)):
         return target if planned.has_shortage else None

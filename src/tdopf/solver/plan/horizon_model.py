@@ -18,7 +18,7 @@ from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.chains import Chain
 from tdopf.solver.plan.coupling import IntervalCoupling
 from tdopf.solver.plan.joined_network import append_generators, join_networks
-from tdopf.solver.plan.ramps import build_ramp_rows, resolve_ramps
+from tdopf.solver.plan.ramps import build_ramp_rows, narrow_ranges, resolve_ramps
 from tdopf.solver.plan.reduced_feeders import ReducedFeeders
 from tdopf.solver.plan.storage import build_storage_chain, compute_rated_power, resolve_energy_limits
 from tdopf.solver.plan.windows import add_windows
@@ -28,12 +28,16 @@ from tdopf.solver.transmission.problem import MasterProblem
 # The marginal cost of moving a feeder's Q from its last value by its whole range. It stands for the feeder's limits.
 _REACTIVE_PRICE_PER_MVARH = 10.0
 _SMALLEST_SIZE_MVA = 1e-4
+_ROUTE_MARGIN_FRACTION = 0.25  # Of one step's ramp.
 
 
 class HorizonModel:
-    """With ``is_crossing``, no ramp is larger than that from the binding interval; see ``crossing.py``."""
+    """With ``is_crossing``, no ramp is larger than that from the binding interval; see ``crossing.py``.
 
-    def __init__(self, horizon: Horizon, *, is_crossing: bool = False) -> None:
+    The advisory intervals' generators with ramp limits stay near ``route_pu`` [interval, row of an island], if given.
+    """
+
+    def __init__(self, horizon: Horizon, *, is_crossing: bool = False, route_pu: FloatArray | None = None) -> None:
         self.horizon, self.feeders = horizon, ReducedFeeders(horizon)
         self.interval_count, self.base_mva = len(horizon.networks), horizon.networks[0].base_mva
         # A later shortage is the best reason to prepare, so a plan sheds load even if no result may.
@@ -54,10 +58,20 @@ class HorizonModel:
         self.generator_count = self.own_count + len(self.added_feeder)
 
         tables = [self._replace_battery_ranges(index) for index in range(self.interval_count)]
+        if route_pu is not None:
+            margin_mw = _ROUTE_MARGIN_FRACTION * horizon.duration_hours[0] * horizon.ramp_mw_per_hour
+            for index, center_mw in enumerate(self.base_mva * route_pu[1:, : self.own_count], 1):
+                tables[index] = narrow_ranges(tables[index], center_mw, margin_mw)
         ramp_hours = horizon.duration_hours.clip(max=horizon.duration_hours[0] if is_crossing else np.inf)
         tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, ramp_hours)
         self.batteries = resolve_energy_limits(self._limit_batteries(tables), horizon.duration_hours)
         self.islands = [self._build_island(index, table) for index, table in enumerate(tables)]
+
+    @property
+    def row_count(self) -> int:
+        """Of an island's formulation."""
+        lines = self.islands[0].dc_lines
+        return self.generator_count + (2 * len(lines.from_index) if lines else 0)
 
     def build_problem(self, options: SolverOptions) -> MasterProblem:
         problem, durations = MasterProblem(join_networks(self.islands), options), self.horizon.duration_hours
@@ -144,7 +158,12 @@ class HorizonModel:
         )
         (p_min_mw, p_max_mw), empty = p_range[:, self.own_count :], np.empty(0)
         offers = polynomial[self.own_count :], bus_index[:0], empty, empty
-        added = Generators(bus_index, in_service, p_min_mw, p_max_mw, q_range[0], q_range[1], *offers)
+        # A flat capability curve limits Q, since a generator with a finite range would keep a reactive reserve.
+        curve, unlimited = (
+            np.column_stack([np.tile([0.0, 1.0], (len(feeder), 1)), *q_range, *q_range]),
+            np.full(len(feeder), np.inf),
+        )
+        added = Generators(bus_index, in_service, p_min_mw, p_max_mw, -unlimited, unlimited, *offers, curve)
         if (reserves := network.reserves) and reserves.shortfall_price_per_mwh is None:
             reserves = replace(reserves, shortfall_price_per_mwh=self.shortage.lost_load_price_per_mwh)
         buses = feeders.attach_feeders(interval)

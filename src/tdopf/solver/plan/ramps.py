@@ -45,6 +45,15 @@ def resolve_ramps(
     return tables, reach_mw
 
 
+def narrow_ranges(generators: Generators, center_mw: FloatArray, margin_mw: FloatArray) -> Generators:
+    """Return ``generators`` within ``margin_mw`` of their outputs that are nearest to ``center_mw``."""
+    lowest, highest = generators.p_min_mw, generators.p_max_mw
+    center_mw = center_mw.clip(lowest, highest)
+    return replace(
+        generators, p_min_mw=np.fmax(lowest, center_mw - margin_mw), p_max_mw=np.fmin(highest, center_mw + margin_mw)
+    )
+
+
 def build_ramp_rows(reach_pu: FloatArray, members_per_interval: int = 1) -> RowGroup:
     """Return the rows of ``reach_pu`` [device, interval - 1]. A device's output is the sum of an interval's members."""
     pattern = np.tile(np.diff(np.eye(reach_pu.shape[1] + 1), axis=0), members_per_interval)

@@ -5,6 +5,8 @@ from dataclasses import replace
 from enum import StrEnum
 from typing import NamedTuple
 
+import numpy as np
+
 from tdopf.model.arrays import FloatArray
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.master.boundary import Attachment
@@ -23,18 +25,23 @@ from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.security import HorizonScreening
 from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.transmission.constraints.outages import OutageLimits
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.problem import MasterProblem
 
 _ITERATION_LIMIT = 120  # Of a run that is not the cold one.
 # Of a large plan's N-1 passes; see ``SecurityOptions``.
 _COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 0.1, 0.03
-_SECURED_WARM_BARRIER = 0.1  # Carried rows were fitted after the last run, so many are violated.
+# A warm start's barrier, per pu of the carried rows' total violation.
+_BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (1e-3, 0.3)
 
 
 class Start(StrEnum):
     WARM = "plan_warm"
     COLD = "plan_cold"
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
-    RELAXED = "plan_relaxed"  # Likewise after failures, with small costs.
+    SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
+    RELAXED = "plan_relaxed"  # Like CROSSING after failures, with small costs.
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
 
 
@@ -73,8 +80,6 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
         problem = problem.permit_shortage(model.shortage) if has_stored_shortage(problem, warm_start) else problem
         problem = passes.add_carried_rows(problem) if passes else problem
         warm = decode_warm_start(problem, warm_start)
-        if warm:
-            cover_violations(problem, warm, options.warm_barrier)
     iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), inputs.path)
     weight = min(
         choose_cost_weight(warm.y if warm else None, options, has_priced_limits=False, is_alternative=False),
@@ -83,6 +88,8 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
     )
     if passes:
         iterate.options = passes.adapt_options(problem, warm)
+    if warm and passes:
+        iterate.options = replace(iterate.options, warm_barrier=_cover_carried_rows(problem, warm))
     if start_pu is not None:  # With larger costs, the first steps would leave that dispatch.
         barrier = options.cold_barrier if start == Start.CROSSING else options.local_search_barrier
         weight = min(weight, options.scarcity_cost_weight if start == Start.RELAXED else options.extreme_cost_weight)
@@ -100,11 +107,26 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
     return Solution(model, iterate, run, passes)
 
 
+def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
+    """Raise the excesses of ``warm`` above its N-1 rows, which were fitted after its run. Return a suitable barrier."""
+    values = problem.evaluate_point(warm).inequality
+    violation_pu = sum(
+        float(-values[rows].clip(max=0).sum()) for _, rows in problem.constraints.list_families(OutageLimits)
+    )
+    barrier = float(np.clip(_BARRIER_PER_VIOLATION * violation_pu, *_SECURED_BARRIER_RANGE))
+    cover_violations(problem, warm, barrier)
+    return barrier
+
+
 def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, is_secured: bool) -> SolverOptions:
     """A large warm plan is screened once, after its run. The next case's plan has the corrected rows."""
     options = options if start == Start.COLD else replace(options, iteration_limit=_ITERATION_LIMIT)
-    if not is_secured or model.interval_count * len(model.islands[0].buses.number) <= options.security.exact_bus_limit:
+    if not is_secured:
         return options
+    if model.interval_count * len(model.islands[0].buses.number) <= options.security.exact_bus_limit:
+        # Only the tolerated gap of a solve with less work than this makes descents, which screen about 30 times.
+        gap = options.security.relative_gap
+        return replace(options, security=replace(options.security, gap_work=1.0, largest_relative_gap=gap))
     security = replace(
         options.security,
         coarse_pass_limit=0 if start == Start.WARM else _COLD_PASS_LIMIT,
@@ -114,4 +136,4 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
         relative_gap=_RELATIVE_GAP,
         largest_relative_gap=_RELATIVE_GAP,
     )
-    return replace(options, security=security, warm_barrier=_SECURED_WARM_BARRIER)
+    return replace(options, security=security, barrier_growth=0.0)

@@ -6,13 +6,13 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.control_costs import ControlCosts
-from tdopf.model.screening import ScreeningFindings, ScreeningQuery
+from tdopf.model.screening import ScreeningFindings, ScreeningQuery, create_empty_findings
 from tdopf.model.security_task import SecurityTask
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import Generators
+from tdopf.model.transmission import Generators, TransmissionNetwork
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.joined_network import append_generators, join_networks
 
@@ -22,6 +22,7 @@ class HorizonScreening:
 
     def __init__(self, model: HorizonModel, tasks: Sequence[SecurityTask]) -> None:
         self._model, self._tasks, self.policy = model, tasks, tasks[0].policy
+        self._is_complete = _mark_complete_intervals(model.horizon.networks)
         island = model.islands[0]
         self._bus_count, self._branch_count = len(island.buses.number), len(island.branches.from_index)
         outages = [self._join_outages(interval, task.outages) for interval, task in enumerate(tasks)]
@@ -49,11 +50,20 @@ class HorizonScreening:
         return OperatingPoint(replace(network, secondary_costs=None), solution)
 
     def screen_outages(self, point: OperatingPoint, query: ScreeningQuery, *, may_be_final: bool) -> ScreeningFindings:
-        """``point`` must be the last that was created. No release check examines a plan, so no screening is final."""
-        parts = [
-            self._join_findings(index, task.screen_outages(own, self._select_query(index, query), may_be_final=False))
-            for index, (task, own) in enumerate(zip(self._tasks, self._points, strict=True))
-        ]
+        """``point`` must be the last that was created. No release check examines a plan, so no screening is final.
+
+        Only some intervals are screened for every outage. The others get those that have a row or a finding anywhere.
+        """
+        watched = np.append(query.watched_terminals[:, 0], query.watched_buses[:, 0])
+        relevant, parts = self._split_outages(watched)[1], []
+        for interval in np.argsort(~self._is_complete, kind="stable").tolist():
+            own = self._select_query(interval, query)
+            own = own if self._is_complete[interval] else own.select_outages(np.intersect1d(own.outages, relevant))
+            findings = create_empty_findings()
+            if len(own.outages):
+                findings = self._tasks[interval].screen_outages(self._points[interval], own, may_be_final=False)
+            relevant = np.concatenate([relevant, findings.flows.outage, findings.voltages.outage])
+            parts.append(self._join_findings(interval, findings))
         tables = {}
         for name in (column.name for column in fields(ScreeningFindings)):
             table = type(getattr(parts[0], name)).concatenate_rows([getattr(part, name) for part in parts])
@@ -92,6 +102,14 @@ class HorizonScreening:
             return replace(table, outage=self._join_outages(interval, table.outage), **columns)
 
         return ScreeningFindings(*(join_table(getattr(findings, column.name)) for column in fields(findings)))
+
+
+def _mark_complete_intervals(networks: Sequence[TransmissionNetwork]) -> BoolArray:
+    """Mark the first advisory interval, and the last interval before each change of the elements in service."""
+    statuses = np.array([np.append(each.branches.in_service, each.generators.in_service) for each in networks])
+    is_complete: BoolArray = np.append(np.diff(statuses, axis=0).any(axis=1), True)
+    is_complete[1] = True
+    return is_complete
 
 
 def _select_interval(

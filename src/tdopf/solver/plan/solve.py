@@ -23,14 +23,14 @@ ITERATION_BUDGET = 250  # Of all runs of a plan, without its final N-1 passes.
 # No result has a plan's powers, and the reduced feeders are less accurate than this.
 PLAN_OPTIONS = replace(
     DEFAULT_OPTIONS,
-    primal_tolerance=1e-5,
+    primal_tolerance=1e-4,
+    dual_tolerance=1e-5,
     master_dual_tolerance=1e-5,
     worst_dual_tolerance=1e-3,
-    relative_gap=3e-7,
-    final_barrier_range=(1e-8, 3e-7),
+    final_barrier_range=(3e-7, 3e-7),
+    direction_limit=3,
     restoration_limit=1,
 )
-_STATE_BYTE_COUNT = np.array(CrossingState()).nbytes  # They precede the master's warm start.
 
 
 class _BudgetSpentError(SolveError):
@@ -68,21 +68,16 @@ class _PlanSolve:
         self._near_count, self._path = crossing.count_near_intervals(horizon.duration_hours), SolvePath()
         self._state, self._reason = CrossingState(), ""  # The reason is that of the last failure.
         if warm_start:
-            self._state = CrossingState(*np.frombuffer(warm_start[:_STATE_BYTE_COUNT]).tolist())
-            warm_start = warm_start[_STATE_BYTE_COUNT:]
+            self._state, warm_start = CrossingState.decode_state(warm_start)
         self._inputs = RunInputs(options, security, warm_start, self._observe_iteration, self._path)
 
     def find_plan(self) -> Plan | PlanFailure:
-        solution, path, is_crossing = None, self._path, self._state.crossing_count > 0
+        solution, path, model = None, self._path, HorizonModel(self._horizon)
         try:
-            if self._inputs.warm_start:
-                solution = self._execute_run(Start.WARM, HorizonModel(self._horizon, is_crossing=is_crossing))
-            if solution and is_crossing:
-                self._state = self._state.record_case()
-            elif solution := solution or self._execute_run(Start.COLD, HorizonModel(self._horizon)):
-                solution = self._leave_surplus(solution)
-            else:
-                solution = self._recover_from_failures()
+            if not (solution := self._continue_crossing(model)):
+                solution = self._execute_run(Start.WARM, model) if self._inputs.warm_start else None
+                solution = solution or self._execute_run(Start.COLD, model)
+                solution = self._leave_surplus(solution) if solution else self._recover_from_failures(model)
         except SolveError as error:
             if not (solution or isinstance(error, _BudgetSpentError)):
                 raise
@@ -96,7 +91,7 @@ class _PlanSolve:
             passes.finish_run(iterate, run._replace(observe=self._observe_pass))
         warm_start = encode_warm_start(iterate.problem, iterate.master)
         warm_start = passes.attach_final_rows(warm_start) if passes else warm_start
-        return build_plan(model, iterate.point, path, np.array(self._state, float).tobytes() + warm_start)
+        return build_plan(model, iterate.point, path, self._state.encode_state() + warm_start)
 
     def _observe_iteration(self, report: IterationReport) -> None:
         if self._observer:
@@ -116,10 +111,13 @@ class _PlanSolve:
         """Return ``first``, or a solution in which its intervals with a surplus are in a better minimum."""
         model, iterate, dispatch = first.model, first.iterate, first.get_dispatch()
         prices = iterate.master.y.reshape(model.interval_count, -1)
-        levels = crossing.compute_surplus_levels(prices / iterate.weights.cost, iterate.options, bool(first.passes))
-        state, near_level = self._state._replace(crossing_count=0), float(levels[: self._near_count].max())
+        # Priced excesses after outages have extreme prices of both signs, so a falling load then stands for a surplus.
+        load_mw = np.array([each.buses.load_mw.sum() for each in model.islands])
+        is_suspected = (load_mw < load_mw[0]) & bool(first.passes)
+        levels = crossing.compute_surplus_levels(prices / iterate.weights.cost, iterate.options, is_suspected)
+        state, near_level = self._state, float(levels[: self._near_count].max())
         if not (levels.any() and state.is_search_due(near_level)):
-            self._state = state.record_case() if levels.any() else CrossingState()
+            self._state = state.record_skipped_search() if levels.any() else CrossingState()
             return first
         self._state = state.record_rejection(near_level)
         for interval in crossing.list_searched_intervals(levels, self._near_count):
@@ -135,8 +133,18 @@ class _PlanSolve:
                 return second
         return first
 
-    def _recover_from_failures(self) -> Solution | None:
-        target = self._search_target(HorizonModel(self._horizon), self._near_count - 1, None)
+    def _continue_crossing(self, model: HorizonModel) -> Solution | None:
+        state = self._state
+        if (route_pu := state.shift_route(self._horizon, model.row_count)) is None:
+            return None
+        self._state = CrossingState()
+        model = HorizonModel(self._horizon, is_crossing=True, route_pu=route_pu)
+        if solution := self._execute_run(Start.SHIFTED, model, route_pu):
+            self._state = CrossingState(state.crossing_count - 1, route_pu=solution.get_dispatch())
+        return solution
+
+    def _recover_from_failures(self, model: HorizonModel) -> Solution | None:
+        target = self._search_target(model, self._near_count - 1, None)
         return self._cross_to_target(Start.RELAXED, target, None) if target else None
 
     def _search_target(self, model: HorizonModel, interval: int, planned: PlannedInterval | None) -> Target | None:
@@ -156,7 +164,7 @@ class _PlanSolve:
         if origin_pu is not None and not crossing.has_crossed(model, origin_pu, dispatch[target.interval], target):
             self._path.record_stage("plan_comparison", Outcome.REJECTED)
             return None
-        self._state = CrossingState(crossing.count_steps(model, dispatch[0], target.p_pu))
+        self._state = CrossingState(crossing.count_steps(model, dispatch[0], target.p_pu) + 1, route_pu=dispatch)
         return solution
 
     def _switch_far_intervals(self, first: Solution, target: Target) -> Solution | None:

@@ -104,9 +104,9 @@ class IterativeElimination(Elimination):
         right_hand_side: FloatArray,
         solve_condensed: Callable[[FloatArray], FloatArray],
         force_unknown: IntegerArray | None,
-        barrier: float,
+        error: float,
     ) -> CoupledStep:
-        """Solve the condensed system with these terms, as accurately as ``barrier`` needs.
+        """Solve the condensed system with these terms, well within the point's ``error`` in per unit.
 
         It may overwrite ``right_hand_side``, and the proxies' forces in ``gradient`` are still missing.
         ``force_unknown`` is that of the border, if there is one.
