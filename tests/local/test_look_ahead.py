@@ -202,11 +202,30 @@ def test_alternative_plans_with_the_previous_forecast(ramped_grid):
     assert read_column(files, "generators", "p_mw")[2] == pytest.approx(10, abs=0.05)
 
 
-@pytest.mark.parametrize(
-    ("settings", "reason"), [({"shortage": {}}, "more load was shed than planned"), ({}, "was infeasible")]
-)
+@pytest.mark.parametrize(("settings", "reason"), [({"shortage": {}}, "load was shed"), ({}, "was infeasible")])
 def test_ranges_that_leave_a_deficit_are_dropped(tmp_path, monkeypatch, settings, reason):
     monkeypatch.setattr(policy, "solve_plan", replace_transfer(p_max_mw=45.0))
     summary = read_summary(solve_rows(read_two_bus_grid(tmp_path, **settings), PEAK))
     assert (summary["unserved_mw"], summary["look_ahead_minutes"]) == (0, 10)
-    assert "ranges are not applied" in summary["warnings"][0] and reason in summary["warnings"][0]
+    assert "are not applied" in summary["warnings"][0] and reason in summary["warnings"][0]
+
+
+def test_no_load_is_shed_to_ramp_down_for_a_later_surplus(tmp_path):
+    grid = read_two_bus_grid(tmp_path, tables={"generator_ramps": "element,ramp_mw\ngen.*,20"}, shortage={})
+    summary = read_summary(solve_rows(grid, f"{HEADER}5,bus.2,10"))
+    assert (summary["unserved_mw"], summary["look_ahead_minutes"]) == (0, 10)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "5,radial,feeder,,false\n10,,gen.2,,false",
+        ",radial,feeder,,false\n,,gen.2,,false\n5,radial,feeder,,true\n5,,gen.2,,true",
+        "5,radial,storage.*,,false\n5,*,pvsystem.*,0",
+        "5,*,load.*,8\n10,,bus.*,4",
+        "0.5,*,storage.*,,,-20\n240,,gen.*,,,-30",
+    ],
+)
+def test_unusual_horizon_has_a_plan(grid, rows):
+    files = solve_rows(grid, f"offset_minutes,feeder,element,scale,in_service,cost_per_mwh\n{rows}")
+    assert read_summary(files)["look_ahead_minutes"] > 0

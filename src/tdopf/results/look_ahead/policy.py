@@ -43,6 +43,7 @@ T = TypeVar("T")
 FALLBACK_WARNING = "the case is solved without its look-ahead plan"
 _SECURITY_TIME_FACTOR = 1.5  # A secured solve is expected to take this multiple of the preliminary one's time.
 _POWER_TOLERANCE_MW = 1e-2
+_WITHHOLDING_PRICE_FRACTION = 0.4  # Of the price of lost load. A plan's opportunity costs start at up to half of it.
 
 # It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
 PathObserver = Callable[[SolvePath], None]
@@ -168,19 +169,24 @@ class _Planner:
             raise _NoPlanError(f"with its terms, the binding interval failed: {error}") from error
 
     async def _apply_plan(self, horizon: Horizon, plan: Plan) -> SolvedCase:
-        """Drop the ranges if they may do harm. The offers alone cannot make a case infeasible."""
-        planned = await self._executor.compute(partial(self._add_plan, horizon, plan, ""))
+        """Drop the generators' terms that do harm. Offers alone cannot make a case infeasible."""
+        planned = await self._executor.compute(partial(self._add_plan, horizon, plan))
+        transfer, zeros = plan.transfer, np.zeros(len(horizon.ramp_mw_per_hour))
+        transfer = replace(transfer, generator_p_min_mw=zeros - np.inf, generator_p_max_mw=zeros + np.inf)
         try:
             solved = await self._solve_binding(planned, self._check_binding_time)
-            if not (_may_shed_for_ranges(planned, solved.master, plan) and self._has_time_for_solves(1)):
+            if not (_may_shed_for_plan(planned, solved.master, horizon, plan) and self._has_time_for_solves(1)):
                 return solved
-            reason = "more load was shed than planned"
+            transfer = replace(transfer, generator_cost_per_mwh=zeros, generator_cost_per_mw2h=zeros)
+            warning = "generator ranges and ramp costs are not applied: with them, load was shed"
         except InfeasibleError:
             if np.isnan(_get_ranges(planned)).all() or not self._has_time_for_solves(2):
                 raise
-            reason = "the binding interval was infeasible"
-        planned = await self._executor.compute(partial(self._add_plan, horizon, plan, reason))
-        return await self._solve_binding(planned, self._check_binding_time)
+            warning = "generator ranges are not applied: with them, the binding interval was infeasible"
+        add_plan = partial(
+            self._add_plan, horizon, replace(plan, transfer=transfer), f"the look-ahead plan's {warning}"
+        )
+        return await self._solve_binding(await self._executor.compute(add_plan), self._check_binding_time)
 
     def _has_time_for_solves(self, count: int) -> bool:
         return self._budget.permits_solves(self._get_elapsed_seconds(), count * self._solve_seconds)
@@ -243,16 +249,11 @@ class _Planner:
             raise _NoPlanError(plan.reason)
         return horizon, plan
 
-    def _add_plan(self, horizon: Horizon, plan: Plan, reason_without_ranges: str) -> Case:
-        forecast = self._forecast
-        if reason_without_ranges:
-            warning = f"the look-ahead plan's generator ranges are not applied: with them, {reason_without_ranges}"
-            forecast = replace(forecast, warnings=(*forecast.warnings, warning))
+    def _add_plan(self, horizon: Horizon, plan: Plan, *warnings: str) -> Case:
+        forecast = replace(self._forecast, warnings=(*self._forecast.warnings, *warnings))
         header, offsets = self._case.header, list_offsets(self._forecast)
         batteries, digest = list_der_batteries(header, self._reduced), compute_inputs_digest(self._case.identity)
-        rows = build_term_rows(
-            horizon, plan, batteries, float(offsets[-1]), digest, has_ranges=not reason_without_ranges
-        )
+        rows = build_term_rows(horizon, plan, batteries, float(offsets[-1]), digest)
         return replace(
             self._create_case(forecast, rows),
             advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
@@ -281,12 +282,18 @@ class _Planner:
             raise _NoPlanError("a run has failed, and the deadline is near")
 
 
-def _may_shed_for_ranges(case: Case, master: MasterResult, plan: Plan) -> bool:
-    """Return whether buses shed more load than planned while a generator is at a bound that the plan has set."""
-    solution = master.unpriced_solution
-    if solution.shed_mva is None or solution.shed_mva.real.sum() <= plan.unserved_mw[0] + _POWER_TOLERANCE_MW:
+def _may_shed_for_plan(case: Case, master: MasterResult, horizon: Horizon, plan: Plan) -> bool:
+    """Return whether buses shed load while the plan withholds generation, or more than planned while a range binds."""
+    solution, transfer = master.unpriced_solution, plan.transfer
+    if not horizon.shortage or solution.shed_mva is None:
         return False
-    return bool((abs(solution.generator_p_mw - _get_ranges(case)) < _POWER_TOLERANCE_MW).any())
+    p_mw, shed_mw = solution.generator_p_mw, solution.shed_mva.real.sum()
+    ramp_cost = transfer.generator_cost_per_mwh + 2 * transfer.generator_cost_per_mw2h * p_mw
+    is_withheld = ramp_cost > _WITHHOLDING_PRICE_FRACTION * horizon.shortage.lost_load_price_per_mwh
+    is_withheld &= p_mw < horizon.networks[0].generators.p_max_mw - _POWER_TOLERANCE_MW
+    has_active_range = (abs(p_mw - _get_ranges(case)) < _POWER_TOLERANCE_MW).any()
+    accepted_mw = 0.0 if is_withheld.any() else plan.unserved_mw[0] if has_active_range else np.inf
+    return bool(shed_mw > accepted_mw + _POWER_TOLERANCE_MW)
 
 
 def _get_ranges(case: Case) -> FloatArray:

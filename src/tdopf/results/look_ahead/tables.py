@@ -32,8 +32,6 @@ def build_term_rows(
     batteries: list[tuple[str, str]],
     look_ahead_minutes: float,
     inputs_digest: str,
-    *,
-    has_ranges: bool,
 ) -> pa.Table:
     transfer, generators = plan.transfer, horizon.networks[0].generators
     generator_count, battery_generator = len(generators.bus_index), horizon.batteries.generator_index
@@ -45,7 +43,7 @@ def build_term_rows(
         (RANGE_COLUMNS[0], transfer.generator_p_min_mw, transfer.generator_p_min_mw > generators.p_min_mw),
         (RANGE_COLUMNS[1], transfer.generator_p_max_mw, transfer.generator_p_max_mw < generators.p_max_mw),
     ):
-        columns[name][:generator_count] = np.where(is_narrower & generators.in_service & has_ranges, bound_mw, np.nan)
+        columns[name][:generator_count] = np.where(is_narrower & generators.in_service, bound_mw, np.nan)
     for name, cost in zip(
         RAMP_COLUMNS, (transfer.generator_cost_per_mwh, transfer.generator_cost_per_mw2h), strict=True
     ):
