@@ -24,16 +24,17 @@ _POLL_SECONDS = 0.1
 
 
 class ClusterDriver:
-    def __init__(self, client: Client, supervisor: psutil.Process, grid_directory: Path, data_directory: Path) -> None:
-        self._client, self._supervisor, self.data_directory = client, supervisor, data_directory
-        self._grid = client.add_grid(grid_directory).grid.name
+    """Without ``supervisor``, the cluster runs on other machines, and its CPU time counts as zero."""
+
+    def __init__(self, client: Client, supervisor: psutil.Process | None, grid: str, data_directory: Path) -> None:
+        self._client, self._supervisor, self._grid, self.data_directory = client, supervisor, grid, data_directory
         self._published_id = self._wait_until_replicated(outdated_id=None)
         initial_cpu_seconds = sum_cpu_seconds(self)
         time.sleep(_IDLE_SAMPLE_SECONDS)
         self._idle_cores = (sum_cpu_seconds(self) - initial_cpu_seconds) / _IDLE_SAMPLE_SECONDS
 
     def list_processes(self) -> list[psutil.Process]:
-        return [self._supervisor, *self._supervisor.children(recursive=True)]
+        return [self._supervisor, *self._supervisor.children(recursive=True)] if self._supervisor else []
 
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
         """Time a forecast from the first byte of its submission to the first read of its result as ``latest``."""
@@ -84,7 +85,7 @@ def open_driver(grid_directory: Path, process_count: int | None, settings: Seque
             status = _run_cluster_command("up", data_directory, *arguments)
             supervisor = psutil.Process(os.getsid(status["nodes"][0]["pid"]))  # It leads the session of its nodes.
             with Client(status["urls"], status["token"], ca_file=status["ca_file"]) as client:
-                yield ClusterDriver(client, supervisor, grid_directory, data_directory)
+                yield ClusterDriver(client, supervisor, client.add_grid(grid_directory).grid.name, data_directory)
         finally:
             _run_cluster_command("down", data_directory)
 

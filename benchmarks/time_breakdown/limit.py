@@ -54,7 +54,7 @@ def measure_hardware(core_count: int) -> Hardware:
     barrier = multiprocessing.Manager().Barrier(core_count)
     with multiprocessing.Pool(core_count) as pool:
         loaded = pool.map(_measure_rates, [barrier.wait] * core_count, chunksize=1)
-    return Hardware(core_count, _measure_rates(lambda: None), Rates(*np.mean(loaded, axis=0)))
+    return Hardware(core_count, _measure_rates(lambda: None), Rates(*np.mean(loaded, axis=0).tolist()))
 
 
 def _measure_rates(wait_for_others: Callable[[], object]) -> Rates:

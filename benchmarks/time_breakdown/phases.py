@@ -1,6 +1,7 @@
 """Divides one forecast's latency into consecutive segments, and accounts for each worker's time in each."""
 
 import math
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -44,7 +45,7 @@ class Timeline:
     """``workers`` maps addresses, as in the spans of calls, to names."""
 
     def __init__(self, spans: Sequence[Span], workers: Mapping[str, str], start: float, end: float) -> None:
-        self._start, self._end, self._workers = start, end, list(workers.values())
+        self._start, self._end = start, end
         self.spans: dict[str, list[Span]] = defaultdict(list)
         self._calls: dict[str, list[Span]] = defaultdict(list)
         self._runs: dict[str, list[Span]] = defaultdict(list)
@@ -52,10 +53,10 @@ class Timeline:
             if span.measure_overlap(start, end):
                 self.spans[span.kind].append(span)
         for span in self.spans["call"]:
-            if span.fields["method"].startswith((_WORK_METHOD, _SCREENING_METHOD)):
-                self._calls[workers["{}:{}".format(*span.fields["address"])]].append(span)
+            self._calls[workers[span.get_address()]].append(span)
         for span in self.spans["compute"]:
             self._runs[span.process].append(span)
+        self._workers = list(self._calls)
 
     def list_segments(self) -> list[Segment]:
         """Return segments whose ``seconds`` sum to the latency. Where two overlap, the earlier one gets the time."""
@@ -121,7 +122,7 @@ class Timeline:
         disk_seconds = measure_union(self.spans["write"], start, end)
         for worker in self._workers:
             cpu, wall = self._sum_runs(worker, start, end)
-            in_call = measure_union([*self._calls[worker], *self._runs[worker]], start, end) - wall
+            in_call = measure_union([*self._calls[worker], *self._list_runs(worker, start, end)], start, end) - wall
             states = Counter({"compute": cpu, "core": wall - cpu, "send": in_call, idle_state: end - start - wall})
             states[idle_state] -= in_call
             if segment.phase in ("ingest", "store", "publish"):  # Only these wait for the storage nodes.
@@ -131,14 +132,19 @@ class Timeline:
             segment.state_seconds.update({state: seconds / len(self._workers) for state, seconds in states.items()})
             segment.cpu_seconds += self._sum_runs(worker, start, start + segment.seconds)[0]
 
+    def _list_runs(self, worker: str, start: float, end: float) -> list[Span]:
+        runs = self._runs[worker]  # They are consecutive, because a worker computes on one thread.
+        first = bisect_left(runs, start, key=lambda span: span.end)
+        return runs[first : bisect_left(runs, end, key=lambda span: span.start)]
+
     def _sum_runs(self, worker: str, start: float, end: float) -> tuple[float, float]:
         """Return the CPU time and the elapsed time of the worker's computation."""
         cpu = wall = 0.0
-        for span in self._runs[worker]:
+        for span in self._list_runs(worker, start, end):
             if overlap := span.measure_overlap(start, end):
                 cpu, wall = cpu + overlap * min(sum(span.fields["item_seconds"]) / span.seconds, 1.0), wall + overlap
         return cpu, wall
 
     def _find_longest_item(self, worker: str, start: float, end: float) -> float:
-        runs = [span for span in self._runs[worker] if span.measure_overlap(start, end)]
+        runs = self._list_runs(worker, start, end)
         return max((seconds for span in runs for seconds in span.fields["item_seconds"]), default=0.0)

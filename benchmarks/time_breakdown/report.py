@@ -1,12 +1,57 @@
 """The table of phases, as Markdown."""
 
+import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from statistics import mean
+from typing import NamedTuple, Self
 
 from benchmarks.measurement import summarize_values
-from benchmarks.time_breakdown.phases import CAUSES, STATES, Segment
+from benchmarks.real_day.outcome import Outcome
+from benchmarks.time_breakdown.limit import Hardware
+from benchmarks.time_breakdown.phases import CAUSES, STATES, Segment, Timeline
 
 _COLUMNS = ("Phase", "Count", "50%", "90%", "Last", "States, %", "Why last, ms", "Request p50; p99, ms", "Core-s")
+
+
+class Window(NamedTuple):
+    """One published forecast, in the client's Unix time."""
+
+    start: float
+    end: float
+    iteration_count: int
+
+    @classmethod
+    def from_outcome(cls, outcome: Outcome) -> Self:
+        iteration_count = json.loads(outcome.files["summary.json"])["master_iterations"]
+        return cls(outcome.started_at, outcome.started_at + outcome.elapsed_seconds, iteration_count)
+
+
+class Breakdown:
+    """The first forecast is cold, and is not in the table."""
+
+    def __init__(self, hardware: Hardware, bus_count: int) -> None:
+        self._hardware, self._bus_count = hardware, bus_count
+        self._segments: list[list[Segment]] = []
+        self._limits: list[dict[str, float]] = []
+
+    def add_forecast(self, timeline: Timeline, window: Window) -> None:
+        outage_count = sum(span.fields["outage_count"] for span in timeline.spans["shard"])
+        work = (timeline.count_factorized_nodes(), self._bus_count, window.iteration_count, outage_count)
+        self._segments.append(timeline.list_segments())
+        self._limits.append(self._hardware.compute_limits(*work))
+
+    def print_report(self, latencies: Sequence[float]) -> None:
+        warm, limits, hardware = self._segments[1:], self._limits[1:], self._hardware
+        print(format_table(warm))
+        parts = {part: mean(each[part] for each in limits) for part in limits[0]}
+        count, p50, _, largest = summarize_values(latencies[1:]).values()
+        print(f"Cold {latencies[0]:.2f} s; {count} warm: p50 {p50:.2f} s, max {largest:.2f} s")
+        print(f"Limit {sum(parts.values()):.2f} s:", ", ".join(f"{part} {value:.2f}" for part, value in parts.items()))
+        for name, rates in (("1 core", hardware.alone), (f"each of {hardware.core_count}", hardware.loaded)):
+            print(f"{name}: {rates.flops / 1e9:.0f} Gflop/s, {rates.byte_count / 1e9:.1f} GB/s")
+        if last_counts := Counter(segment.last_worker for each in warm for segment in each if segment.last_worker):
+            print(f"One worker was last in at most {max(last_counts.values())} of {last_counts.total()} rounds")
 
 
 def format_table(forecasts: Sequence[Sequence[Segment]]) -> str:

@@ -64,3 +64,7 @@ No worker was last in more than 15% of the rounds. Half of the tail is a worker 
 The run with N-1 and reserves lost 38% of its time in that way, and reached its timeout before it printed its table.
 
 The workers mostly compute, so each needs less to do. START takes ten times as long as on the generated grid, because 6% of the feeders are solved by themselves.
+
+## Several machines
+
+One machine cannot answer this: **where does the secure day's time go across real machines, and do 128 cores cut its slowest forecasts to 0.6 of those on 32?**

@@ -41,7 +41,7 @@ class ScreeningReply(Struct, frozen=True):
     screening: Screening
 
 
-SCREEN_OUTAGES = Method(qualify_with_build("worker.screen_outages"), ScreeningRequest, ScreeningReply)
+SCREEN_OUTAGES = Method(qualify_with_build("worker.screen_outages"), ScreeningRequest, ScreeningReply, is_traced=True)
 
 
 def encode_point(point: OperatingPoint) -> list[bytes]:

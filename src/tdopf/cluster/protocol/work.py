@@ -165,7 +165,7 @@ class RelayRequest(Struct, frozen=True, array_like=True):
     feeder_counts: list[int]
 
 
-EXECUTE_WORK = Method(qualify_with_build("worker.execute_work"), WorkRequest, WorkReply)
+EXECUTE_WORK = Method(qualify_with_build("worker.execute_work"), WorkRequest, WorkReply, is_traced=True)
 # The worker's CPU time since it received its request as primary in that round; zero if it has received a later one.
 GET_ROUND_CPU_SECONDS = Method(qualify_with_build("worker.get_round_cpu_seconds"), RoundTag, float)
 END_ATTEMPT = Method(qualify_with_build("worker.end_attempt"), CaseTag, NoneType)

@@ -106,7 +106,8 @@ class _Channel:
     def _remove_call(self, call_id: int, future: asyncio.Future[Any]) -> None:
         call = self._calls.pop(call_id)
         call.timer.cancel()
-        record_span("call", call.start_time, method=call.method.name, address=self._address)
+        if call.method.is_traced:
+            record_span("call", call.start_time, method=call.method.name, address=self._address, call_id=call_id)
         # Reading the exception also marks it as retrieved, so a caller may ignore a call that it no longer needs.
         if future.cancelled() or future.exception():
             self.connection.discard_frame(call_id)

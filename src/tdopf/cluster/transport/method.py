@@ -51,6 +51,7 @@ class Method(Generic[Request, Reply]):
     name: str
     request_type: type[Request]
     reply_type: type[Reply]
+    is_traced: bool = False  # Whether both sides log a span for each call; see trace.py.
 
     def encode_request(self, request: Request) -> EncodedRequest[Request]:
         """Encode ``request`` once, for calls to several peers that then share one buffer."""

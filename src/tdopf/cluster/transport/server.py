@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 import ssl
+import time
 from collections.abc import Callable, Mapping
 from functools import partial
 from types import CoroutineType
@@ -13,6 +14,7 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import Method, RefusedError, RemoteError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.transport.trace import is_tracing, record_span
 from tdopf.cluster.transport.versions import PROTOCOL_NAMES, SUPERSEDING_FORMAT_VERSIONS
 from tdopf.formats.codec import decode_value, encode_value
 
@@ -87,10 +89,13 @@ class RpcServer:
             superseding_version = SUPERSEDING_FORMAT_VERSIONS.get(connection.protocol_name or "")
             if superseding_version and not self._admits_legacy_call(method, superseding_version):
                 raise RefusedError("every host runs a later tdopf release than the caller: upgrade the caller's tdopf")
+            started_at = time.monotonic()
             result = handler(decode_value(body, method.request_type))
             if isinstance(result, CoroutineType | asyncio.Future):
                 finish_request = partial(_finish_request, connection, call_id, method_name)
-                self._tasks.start(result, log_failure=False).add_done_callback(finish_request)
+                (task := self._tasks.start(result, log_failure=False)).add_done_callback(finish_request)
+                if method.is_traced and is_tracing():
+                    task.add_done_callback(lambda _: record_span("serve", started_at, call_id=call_id))
             else:
                 _send_reply(connection, FrameKind.REPLY, call_id, result)
         except Exception as error:
