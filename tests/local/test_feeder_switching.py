@@ -149,7 +149,16 @@ def test_model_of_an_earlier_release_opens_lines_and_names_the_remedy(directory,
             read_rows(tmp_path, grid, f"line.{name},true")
 
 
-@pytest.mark.parametrize("rows", ["in_service\nf,line.tie,true", "measured_p_mw\nf,feeder,2"])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "in_service\nf,line.tie,true",
+        "measured_p_mw\nf,feeder,2",
+        "charge_cost_per_mwh\nf,storage.d,10",
+        "discharge_cost_per_mwh\n*,storage.*,50",
+        "stored_kwh,min_stored_kwh\nf,storage.d,200,200",
+    ],
+)
 def test_new_rows_wait_for_the_end_of_an_upgrade(grid, rows):
     with pytest.raises(InputError, match="only once every host is upgraded"):
         parse_forecast(f"feeder,element,{rows}\n".encode(), index_grid(grid), stored_version=3)

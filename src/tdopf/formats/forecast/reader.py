@@ -293,8 +293,9 @@ def _refuse_version_4_values(
         for name, own_values in select_class_columns(network, values, kind).items():
             if name in new_columns.get(kind, values) and not np.isnan(own_values).all():
                 problems.add(f"a {kind.name.lower()} row can have {name} only once every host is upgraded")
-    if "measured_p_mw" in feeders.columns:
-        problems.add("a feeder's row can have measured_p_mw only once every host is upgraded")
+    for name in (*VERSION_4_VALUE_COLUMNS, "measured_p_mw"):
+        if name in feeders.columns:
+            problems.add(f"a feeder's row can have {name} only once every host is upgraded")
     if any(not np.isnan(row.in_service) for rows in feeders.limit_rows.values() for row in rows):
         problems.add("a line or capacitor row can have in_service only once every host is upgraded")
     problems.raise_if_any()
