@@ -18,7 +18,7 @@ from tdopf.model.forecast import Forecast, OverrideTable, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
 from tdopf.results.lifecycle import Case, CaseIdentity, derive_initial_state, record_elapsed_time
-from tdopf.results.look_ahead.policy import PathObserver, PlanState, SolvedCase, execute_case
+from tdopf.results.look_ahead.policy import LatePlan, PathObserver, PlanState, SolvedCase, execute_case
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import load_result_kernels
@@ -107,6 +107,12 @@ class _Executor:
 
     def is_interruption(self, error: Exception) -> bool:
         return isinstance(error, ProcessLostError)
+
+    def finish_plan_later(self, plan: LatePlan) -> None:
+        pass
+
+    async def take_late_warm_start(self) -> None:
+        return None
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
         return self._solver.call_shards("reduce_feeders", list(zip(overrides, bus_voltage_pu.tolist(), strict=True)))

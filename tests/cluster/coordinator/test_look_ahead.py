@@ -114,10 +114,13 @@ def test_failed_plan_is_reported_and_loses_no_interval(cluster, client, grid, sw
     assert read_metric(cluster, "latest_plan_fallback", grid) == 0
 
 
-def test_case_does_not_wait_for_a_plan_that_hangs(client, grid, switch_directory):
+def test_case_does_not_wait_for_a_late_plan_and_the_next_one_starts_from_it(client, grid, switch_directory):
     with activate_switch(switch_directory, PAUSE_SWITCH), activate_switch(switch_directory, TIMEOUT_SWITCH):
         summary = wait_for_result(client, submit_table(client, grid, 0)).summary
     assert summary.look_ahead_minutes == 0 and "the plan was not ready" in " ".join(summary.warnings)
+    assert (
+        wait_for_result(client, submit_table(client, grid, 1)).summary.solve_path[0].startswith("plan_warm:converged")
+    )
 
 
 def test_new_leader_repeats_the_plan_of_a_killed_one(cluster, client, grid, switch_directory):

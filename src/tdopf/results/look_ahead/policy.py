@@ -47,6 +47,8 @@ _WITHHOLDING_PRICE_FRACTION = 0.4  # Of the price of lost load. A plan's opportu
 
 # It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
 PathObserver = Callable[[SolvePath], None]
+# It solves a plan with that pool, calls the second argument between iterations, and returns the plan's warm start.
+LatePlan = Callable[[ScreeningPool, Callable[[], None]], bytes | None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,6 +87,12 @@ class CaseExecutor(Protocol):
     def is_interruption(self, error: Exception) -> bool:
         """Return whether ``error`` says nothing about the case, which will be started again."""
 
+    def finish_plan_later(self, plan: LatePlan) -> None:
+        """Call ``plan`` once this case has ended, if there is a next case to gain from it."""
+
+    async def take_late_warm_start(self) -> bytes | None:
+        """Wait for the plan of an earlier ``finish_plan_later``, if there is one."""
+
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> Sequence[ReducedFeeder]: ...
 
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
@@ -95,6 +103,10 @@ class CaseExecutor(Protocol):
 
 
 class _NoPlanError(SolveError):
+    pass
+
+
+class _LatePlanError(SolveError):
     pass
 
 
@@ -147,10 +159,11 @@ class _Planner:
     _budget: TimeBudget
     _solve_seconds: float  # The expected duration of a binding solve.
     _reduced: Sequence[ReducedFeeder] = ()
-    _warm_start: bytes | None = None
+    _warm_start: bytes | None = None  # Of the newest plan.
+    _horizon: Horizon | None = None
 
     async def solve_with_plan(self) -> SolvedCase:
-        executor, budget = self._executor, self._budget
+        executor, budget, self._warm_start = self._executor, self._budget, self._previous.warm_start
         if not budget.permits_plan():
             raise _NoPlanError(f"the case was interrupted {budget.start_count} times")
         executor.start_planning()
@@ -159,8 +172,11 @@ class _Planner:
                 budget.compute_plan_timeout(self._solve_seconds) - self._get_elapsed_seconds()
             ):
                 exact = await self._reduce_feeders() if self._case.header.feeder_names else None
+                self._warm_start = await executor.take_late_warm_start() or self._warm_start
                 horizon, plan = await executor.compute(partial(self._solve_plan, exact))
-        except TimeoutError:
+        except (TimeoutError, _LatePlanError):
+            if self._horizon:
+                executor.finish_plan_later(partial(self._finish_late_plan, self._horizon))
             raise self._create_late_error() from None
         self._warm_start = plan.warm_start
         try:
@@ -201,7 +217,7 @@ class _Planner:
 
     def record_state(self, solved: SolvedCase) -> PlanState:
         solve_seconds = self._solve_seconds if solved.master.statistics.warm_started else 0.0
-        return PlanState(self._record_feeders(solved), self._warm_start or self._previous.warm_start, solve_seconds)
+        return PlanState(self._record_feeders(solved), self._warm_start, solve_seconds)
 
     async def _solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
         started = monotonic()
@@ -234,20 +250,33 @@ class _Planner:
         self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
 
     def _solve_plan(self, exact: ExactFeeders | None) -> tuple[Horizon, Plan]:
-        header, forecast, screenings = self._case.header, self._case.forecast, None
-        horizon = build_horizon(header, forecast, self._reduced, exact)
-        if policy := header.settings.security:
-            pool = self._executor.screening_pool
-            screenings = [CaseScreening(header, each, policy, pool) for each in (forecast, *forecast.advisory)]
+        horizon = self._horizon = build_horizon(self._case.header, self._case.forecast, self._reduced, exact)
 
-        def observe_iteration(_: object) -> None:
+        def check_continuation() -> None:
             self._executor.check_continuation()
             self._check_plan_time(None)
 
-        plan = solve_plan(horizon, self._previous.warm_start, security=screenings, observe_iteration=observe_iteration)
+        plan = self._solve_horizon(horizon, self._executor.screening_pool, check_continuation)
         if isinstance(plan, PlanFailure):
             raise _NoPlanError(plan.reason)
         return horizon, plan
+
+    def _finish_late_plan(
+        self, horizon: Horizon, pool: ScreeningPool, check_continuation: Callable[[], None]
+    ) -> bytes | None:
+        check_continuation()
+        plan = self._solve_horizon(horizon, pool, check_continuation)
+        return plan.warm_start if isinstance(plan, Plan) else None
+
+    def _solve_horizon(
+        self, horizon: Horizon, pool: ScreeningPool, check_continuation: Callable[[], None]
+    ) -> Plan | PlanFailure:
+        header, forecast, screenings = self._case.header, self._case.forecast, None
+        if policy := header.settings.security:
+            screenings = [CaseScreening(header, each, policy, pool) for each in (forecast, *forecast.advisory)]
+        return solve_plan(
+            horizon, self._warm_start, security=screenings, observe_iteration=lambda _: check_continuation()
+        )
 
     def _add_plan(self, horizon: Horizon, plan: Plan, *warnings: str) -> Case:
         forecast = replace(self._forecast, warnings=(*self._forecast.warnings, *warnings))
@@ -257,7 +286,7 @@ class _Planner:
         return replace(
             self._create_case(forecast, rows),
             advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
-            plan_path=plan.solve_path,
+            plan_path=tuple(f"plan_{stage.removeprefix('plan_')}" for stage in plan.solve_path),
         )
 
     def _create_case(self, forecast: Forecast, rows: pa.Table) -> Case:
@@ -268,7 +297,7 @@ class _Planner:
         return monotonic() - self._started
 
     def _create_late_error(self) -> SolveError:
-        return _NoPlanError(
+        return _LatePlanError(
             f"the plan was not ready within {self._budget.compute_plan_limit(self._solve_seconds):.3g} s"
         )
 

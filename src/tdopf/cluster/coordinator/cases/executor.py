@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.manifests import StoredFile
 from tdopf.cluster.catalog.priority import get_work_class
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.coordinator.cases.inputs import WarmState, must_start_cold
+from tdopf.cluster.coordinator.cases.late_plans import LatePlanRunner
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
 from tdopf.cluster.coordinator.cases.process_faults import (
     ProcessFaultError,
@@ -47,7 +48,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.case_status import CaseKind
 from tdopf.model.forecast import OverrideTable
 from tdopf.results.lifecycle import Case
-from tdopf.results.look_ahead.policy import PathObserver, SolvedCase
+from tdopf.results.look_ahead.policy import LatePlan, PathObserver, SolvedCase
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import AssembledResult, FeederResult, TransmissionResult
 from tdopf.solver.interface import FeederStateLostError, IterationReport, MasterResult
@@ -100,11 +101,13 @@ class ClusterExecutor:
         model: LoadedModel,
         warm_state: WarmState,
         stored_state: tuple[bytes, BlobRef] | None,
+        late_plans: LatePlanRunner,
     ) -> None:
         """``stored_state`` is the initial state that the case's record refers to."""
         self._services, self._owner, self._progress = services, owner, progress
         self._grid, self._case, self._model = grid, case, model
         self._warm_state, self._stored_state = warm_state, stored_state
+        self._late_plans = late_plans if case.kind is CaseKind.FORECAST else None
         self._worker_errors = WorkerErrors()
         self._loop = asyncio.get_running_loop()
         self._is_closed = self._is_paused = False
@@ -114,6 +117,8 @@ class ClusterExecutor:
     def close(self) -> None:
         self._is_closed = True
         self.screening_pool.close()
+        if self._late_plans:
+            self._late_plans.is_paused = False
 
     async def compute(self, function: Callable[[], T]) -> T:
         return await run_computation(function, lambda: self._is_paused)
@@ -137,6 +142,15 @@ class ClusterExecutor:
     def is_interruption(self, error: Exception) -> bool:
         return isinstance(error, (*INTERRUPTIONS, CaseEndedError, GridDeletedError, ProcessFaultError))
 
+    def finish_plan_later(self, plan: LatePlan) -> None:
+        if late_plans := self._late_plans:
+            services, late_plans.is_paused = self._services, True
+            pool = ClusterScreeningPool(services.membership, get_work_class())
+            late_plans.start_plan(services.background, plan, pool, partial(services.priority.must_pause, self._case))
+
+    async def take_late_warm_start(self) -> bytes | None:
+        return await self._late_plans.take_warm_start() if self._late_plans else None
+
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
         async with self._open_pool(overrides) as pool:
             return await pool.reduce_feeders(bus_voltage_pu[:, None])
@@ -151,6 +165,8 @@ class ClusterExecutor:
     async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
         record, progress, membership = self._case, self._progress, self._services.membership
         case = case.attach_screening_pool(self.screening_pool)
+        if self._late_plans:
+            self._late_plans.is_paused = True
         progress.start_phase("route")
         async with self._open_pool(case.forecast.feeders) as pool:
             progress.start_phase("solve")

@@ -137,7 +137,15 @@ class CaseRunner:
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
         stored_state = (initial_state.table, state_ref) if initial_state and state_ref else None
         executor = ClusterExecutor(
-            self._services, self._owner, progress, self._grid, case, model, warm_state, stored_state
+            self._services,
+            self._owner,
+            progress,
+            self._grid,
+            case,
+            model,
+            warm_state,
+            stored_state,
+            self._inputs.late_plans,
         )
         previous = None if must_start_cold(case) else warm_state.plan
         now = CLUSTER_CLOCK.get_time()
