@@ -200,3 +200,39 @@ unless stated. A dagger marks a rare variant, whose error is 4% overall and 6-14
 | Loads held on their edges | Not run: it defines stationarity at a kink |
 
 The next candidates are the gradient's cap and one of the two proximal floors. Neither the cap nor the smaller floor was tried at full scale.
+
+## After the ladder was replaced
+
+At 451211c9, on the unseen seed 61002, with one variant per run. We stopped it after 873 of its runs, on 59 chains. A figure is the geometric mean of a chain's iterations over
+the median of that chain's runs, with its standard error. Each has 15-28 PGLib chains, or 11-19 with feeders.
+
+| Without | PGLib, % | With feeders, % | Failed chains |
+|---|---|---|---|
+| Local steps | 0 | +134 ± 13 | 0 |
+| Overshoot | +7 ± 5 | +72 ± 12 | 9 |
+| Damping | 0 | +32 ± 12 | 7 |
+| Local sides | 0 | +21 ± 8 | 1 |
+| The final proximal term | +1 | +8 ± 6 | 2 |
+| The proximal floor; the elastic voltage | 0 | +8 ± 4; +9 ± 8 | 0 |
+| Larger duals of blocking limits | +19 ± 4 | +3 ± 5 | 0 |
+| Windows; the voltage radius; the control radius | 0; −1; 0 | +6 ± 7; +5 ± 4; +4 ± 4 | 0 |
+| The raised barrier; the price discount; the radius of feeders' buses | +4 ± 6; 0; 0 | +3 ± 3; +1 ± 1; +1 ± 2 | 0 |
+| Band revisions; trials of the sides; the search budget | 0 | 0 ± 4; −1 ± 1; 0 ± 1 | 0 |
+| Cycle detection; smaller costs after a failure | 0 | −4 ± 3; −4 ± 3 | 0 |
+| Step rejection | −3 ± 2 | −5 ± 3 | 0 |
+| The barrier's floor from the residuals | −5 ± 2 | −1 ± 3 | 0 |
+| The price radius | −11 ± 3 | +2 ± 4 | 0 |
+
+**Nothing was deleted.** The last three cost iterations here, as they did before, and the table above has what fails or slows without each. These chains cannot judge the two rows before them: band revisions and
+trials of the sides [lower the cost at full scale](local-decisions.md), which this benchmark does not score, and the others act only in a cycle, after a failure or beyond the budget.
+
+`ablation stages` loses a fixture without `tightened`, `reweighted`, `loads_in_band`, `second_diagnosis` or `collapse_test`. The other four have inputs elsewhere:
+
+| Stage | Needed by |
+|---|---|
+| The last mirrored searches | Three tests of `test_reactive_surplus.py` fail without them |
+| `devices_held`, `devices_released` | Seed 0 of `stressed_feeders`, short and without `[shortage]`: three runs and the held one fail, and the released one converges. It is 1 of about 940 published solves |
+| `tightened_cold` | [One feeder with a floating neutral](deleting-the-ladder.md#the-order-and-weights-of-the-runs). It never ran in those solves |
+
+At the same commit, `infeasible --seed 61001` with 100 feeders named every cause and no bystander, but `generator_capacity` took 2.9 times its cold solve on a loaded machine.
+`optimality` passed 39 of the seeds 61000-61039. The other result is 1.4·10⁻⁵ cheaper than Ipopt's from a cold start, and 1.2·10⁻⁹ cheaper than Ipopt's from that result, which exceeds the tolerance relative to its small controllable cost.

@@ -29,6 +29,7 @@ those, the former solver bisected the largest and the smallest load, and each po
 | The same, with no tightening at all | 4 | 38/99 | 385/667 |
 
 The two lost points are of `case3_lmbd`, within 10⁻⁸ of the former limit. Their verdict is a deficit of 13 W, and Ipopt reaches only its acceptable level.
+A later bisection put the largest published load scale at 1.33899173 for 7f6e97a7, and at 1.33899169 now. Those are deficits of 13.6 W and of 10.0 W, which is the solver's tolerance, so both points are infeasible.
 Two others cost 0.3% and 0.5% more; both are within 10⁻⁸ of the limit too, where the former results of neighbouring points differ by 0.2%.
 
 We first shipped the row with four losses, guessing that all were infeasible by a rounding error. Ipopt solved one of `case200_activ`, which is now a fixture.

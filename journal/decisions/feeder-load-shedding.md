@@ -78,9 +78,8 @@ Each is one run on a busy machine.
 
 ## Open
 
-- Holding the tap sheds 0.37 MW of a shortfall of 0.4 MW, where a move needs 0.13 MW. Those runs also take 56-133 iterations, because the relaxed tap alternates. With the search budget spent, the tap stays at 0.906.
-- A feeder at an emergency limit that it meets by itself sheds load if that spares a neighbour a priced excess, and the run without shedding fails or costs more. `stressed_feeders` has seeds 40, 1044 and 1093, with up to 282 kW.
+[Restarts within a solve](restarts-within-a-solve.md) has since replaced the proposed supply voltages and the cold run without shedding, and lists what remains of the other defects.
+
 - `excesses_bounded` can cycle beside six equal feeders at a normal limit, as the first run does, and is then rejected.
 - A shortage can lower the taps of a feeder that sheds load, and their move limits then delay the recovery. After the trip above, the next interval had 0.882 instead of 0.920 pu, and shed 20 kW.
-- A shortage two or more branches away can still buy an unavoidable excess.
 - A feeder that meets a limit only above 1 pu is protected only down to its excess at the supply voltage.

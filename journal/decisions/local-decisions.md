@@ -76,7 +76,7 @@ On a generated grid with 300 feeders (seed 4877), six solves each at its own and
 ## Open
 
 - **A continuing shortage** misses its 20 iterations. Starting it at a barrier of 0.1, like a new one, took 45 and 35 iterations instead of 72 and 53, but cost 0.9% and 0.03% more.
-  Two inputs do not show whether that is the noise of rounding, so it is not adopted. A start at 0.01 took 60 for the first, and cost 1.1% more.
+  Two inputs do not show whether that is the noise of rounding, so it is not adopted. A start at 0.01 took 60 for the first, and cost 1.1% more. It was [adopted later](restarts-within-a-solve.md).
 - **A cost weight that follows the prices** within a run was not tried.
 - **Other local minima.** One of 880 random small solves with jumps ends warm at 0.917 pu, where 7d6e674d reaches 0.948 pu for an objective 2 $/h higher. Without either the revised bands or the
   early lift it reaches 0.948 pu too. The cause is not traced.

@@ -38,6 +38,8 @@ from tdopf.solver.transmission.start import mirror_dispatch
 
 SECOND_START = "second_start"
 _CONTINUED_BARRIER = 3e-3  # A run that was nearly solved continues from this barrier after a change of its bounds.
+# With larger costs, a first excess's price looks like a sign of infeasibility. Smaller ones delay a large grid.
+_WEIGHT_WITHOUT_SHEDDING = 0.01
 
 
 class Run(NamedTuple):
@@ -96,7 +98,7 @@ def compare_without_shedding(iterate: CoupledIterate, run: Run) -> None:
     def start_run() -> None:
         if not has_shortage:
             iterate.full_problem = iterate.full_problem.forbid_shortage()
-        restart_run(iterate, run.device_policies, _CONTINUED_BARRIER, run.options.scarcity_cost_weight)
+        restart_run(iterate, run.device_policies, _CONTINUED_BARRIER, _WEIGHT_WITHOUT_SHEDDING)
 
     def is_better(first: CoupledIterate) -> bool:
         loss = iterate.compute_objective() - first.compute_objective()
