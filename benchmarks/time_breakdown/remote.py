@@ -28,6 +28,7 @@ from benchmarks.time_breakdown.workload import (
 )
 from tdopf.client import Client
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import Role
 from tdopf.cpu import count_cores
 from tdopf.formats.grid.definition import read_grid_definition
 
@@ -58,6 +59,8 @@ class RecordingDriver:
 
 def submit_forecasts(options: argparse.Namespace) -> None:
     config = ClusterDirectory(options.admin_directory).read_config()
+    if config.get_nodes(Role.RELAY):
+        raise SystemExit("the cluster has relays, whose requests are not traced")
     workers, hosts = map_worker_addresses(config), {node.name: node.host for node in config.nodes}
     hardware = measure_hardware(count_cores())._replace(core_count=len(workers))
     with Client() as client:

@@ -65,6 +65,110 @@ The run with N-1 and reserves lost 38% of its time in that way, and reached its 
 
 The workers mostly compute, so each needs less to do. START takes ten times as long as on the generated grid, because 6% of the feeders are solved by themselves.
 
+## Changes
+
+**The standalone solve continues from the previous case's** (b3873069). Its iterate follows the feeder's own in the warm start. It keeps its device positions unless a step
+promises 3% of an emergency excess; otherwise it starts cold, as before. A second solve at another bus voltage continues from the first. A cold case reads no warm start.
+
+| CPU ms per standalone solve, 48 consecutive pairs each | IEEE 342 | Ckt7 | Ckt24 |
+|---|---|---|---|
+| Cold | 21.2 | 17.2 | 58.1 |
+| Warm, with devices relaxed and rounded again | 5.9 | 5.9 | 23.6 |
+| Warm, with held devices | 6.0 | 2.7 | 4.2 |
+| As adopted, with the three power flows: before; after | 42; 24 | 22; 7 | 67; 24 |
+
+Ckt24 falls back to the cold solve in 15% of the cases, which is now START's tail. The largest loading agrees with the cold solve's within 0.3%, except in one Ckt7, where the cold
+solve itself alternates between two positions of a capacitor, 17% apart. Ckt7 rests on its emergency voltage limit, so in 17% of its cases one solve calls that limit exceeded and the other does not.
+
+| 1,200 feeders as found, seed 5312, three alternating runs | 14f8d326 | 0456bbae |
+|---|---|---|
+| START: seconds | 0.68, 0.61, 0.53 | 0.43, 0.29, 0.30 |
+| START: core-seconds | 12.4, 11.6, 10.6 | 6.9, 5.4, 5.5 |
+| Rounding: core-seconds | 6.8, 6.5, 6.1 | 7.1, 6.0, 5.6 |
+| Warm p50, s | 3.78, 2.85, 2.58 | 3.57, 2.39, 2.25 |
+| The cores' wait for their host, s | 71, 10, 1 | 200, 1, 3 |
+
+START's gain exceeds the range of the runs; the latency's ranges overlap. The later commit also had the next table's first change, which affects only the rounding.
+Its objective was higher by 0 to 1.4e-4. That omits the cost of the feeders' excesses, which no summary states. Two chains of 17 intervals with 150 feeders differed by -1.6e-4 and +1.3e-4, so the costs are equal only within that.
+
+| Tried or examined | Result |
+|---|---|
+| After a warm start, a trial of positions must promise a tenth of an operation's cost (571bf770) | Four fifths of the trials promise less, and gain 1e-6 of the cost. But rounding's time fell within its noise, and one result cost more than holding every device. Reverted |
+| Placement that balances each phase's cost, not their sum | Simulated from measured times: the slowest workers' sum fell by 1-11%, mostly in START, which has shrunk since. Not built |
+| One compiled call for a worker's steps | A wrong guess. Python is 8-15% of a step, and the copies of the state another 8%. Nearly half of a worker's time is Python and NumPy, but in the release check, prices and setup, over many short calls |
+| Non-temporal stores for the state | Its export is 1-2% of a feeder's time. Not built |
+
+**Why rounds take twice as long as in one process.** A core has 0.6 of its arithmetic rate while all 32 are busy, and the slowest worker takes 1.35 times the mean. That explains the factor.
+
+**Why the generated grid was 3-10% slower than 7f6e97a7.** In one process, on 200 feeders and 12 warm forecasts, 451211c9 needs 2% more factorizations, and one pair of runs gave 2% more CPU time:
+4.28 against 4.20 ms per feeder, nearly all of it in prices and the release check. Repeats differ by 8%, so the rest was not found.
+
 ## Several machines
 
 One machine cannot answer this: **where does the secure day's time go across real machines, and do 128 cores cut its slowest forecasts to 0.6 of those on 32?**
+
+**No, not as measured: the slowest forecast took 17.8 s on 128 cores and 13.1 s on 32.** The comparison is too disturbed to give a ratio. Perfect scaling of
+the parallel phases, 5.7 of 7.6 s, would give 0.43. With look-ahead, three quarters of the time was the serial plan, so no count of cores could give 0.6.
+
+96fd74dd's sources, seed 5313, 16:30 to 17:05, with N-1 and reserves, seven warm forecasts, one run each. The 16 virtual machines have 8 AMD EPYC cores each, and a round trip of at least 2 ms. Their traffic
+passes through a tunnel on their own cores, and their speeds can differ twofold. All had workers. The cluster was then reduced to four machines with workers, and two more with only replicas, and solved the same tables.
+
+- The first run's leader was on a machine whose cores waited 1,084 s for their host in all, against 135-333 s on five others. The second run had another leader.
+- The first run had no relays, although they are the default at its size. `cluster scale` added them for the second, whose requests were therefore timed at the workers, without the network.
+- The second run began with the first one's device positions, so it took 146 iterations against 175.
+
+**128 cores:** p50 12.7 s, at most 17.8 s; cold 40.2 s. The limit is 0.44 s.
+
+|Phase|Rounds|50%|90%|Last|States, %|Why last, ms|Request, ms|Core-s|
+|-|-|-|-|-|-|-|-|-|
+|ingest||||0.21|0 0 0 3 0 97|||0.0|
+|load||||0.04|0 0 0 0 0 100|||0.0|
+|master||||3.61|1 0 1 0 0 98|||3.4|
+|start|1.0|0.22|0.26|0.36|27 9 13 0 50 0|-10 77 51 29|98; 294|9.2|
+|steps|25.9|2.69|3.62|4.18|13 6 26 0 55 0|74 327 673 412|45; 163|60.0|
+|screening|1.4|0.90|1.13|1.26|23 4 8 0 64 0|90 12 83 172|234; 836|34.2|
+|other rounds|0.6|0.07|0.08|0.08|10 4 42 0 44 0|1 3 10 -1|37; 196|1.0|
+|rounding|1.1|0.33|0.56|0.70|35 8 5 0 52 0|67 29 262 20|194; 612|25.4|
+|assemble||||0.16|0 0 0 0 0 100|||0.0|
+|verify|1.0|0.35|0.43|0.49|20 8 43 0 29 0|11 21 192 -91|233; 673|10.9|
+|store|1.0|0.30|0.33|0.34|0 0 17 34 8 41|0 0 0 46|89; 260|0.1|
+|publish||||0.19|0 0 0 8 0 91|||0.1|
+|all|32.0|9.06|10.62|11.62|11 4 13 1 31 40|233 468 1271 587|51; 485|144.3|
+
+**32 cores:** p50 6.7 s, at most 13.1 s. The limit is 0.80 s.
+
+|Phase|Rounds|50%|90%|Last|States, %|Why last, ms|Request, ms|Core-s|
+|-|-|-|-|-|-|-|-|-|
+|ingest||||0.22|0 0 0 6 0 94|||0.0|
+|load||||0.03|0 0 0 0 0 100|||0.0|
+|master||||1.26|2 0 0 0 0 97|||0.9|
+|start|1.0|0.25|0.34|0.44|67 5 1 0 28 0|77 43 64 5|250; 462|7.5|
+|steps|21.9|1.38|2.07|2.66|56 7 2 0 35 0|220 289 595 182|58; 156|37.8|
+|rounding|1.0|0.57|0.74|0.86|73 5 1 0 22 0|230 17 50 -7|187; 946|17.5|
+|screening|1.1|0.87|1.05|1.09|72 7 4 0 18 0|163 16 26 9|354; 878|24.0|
+|assemble||||0.07|0 0 0 0 0 100|||0.0|
+|verify|1.0|0.38|0.53|0.66|56 13 4 0 27 0|56 12 184 29|370; 865|9.7|
+|store|1.0|0.06|0.07|0.09|0 0 1 49 10 40|0 0 0 30|1; 9|0.0|
+|publish||||0.16|3 1 0 25 0 71|||0.1|
+|other rounds|0.3|0.01|0.02|0.02|40 13 4 0 44 0|0 0 9 3|26; 107|0.2|
+|all|27.3|5.27|6.56|7.57|46 5 2 1 20 25|747 377 928 251|62; 677|97.7|
+
+At 128 cores the workers compute for 11% of the time. The median worker needs 20 ms for a step, but sending the 128 requests took the leader 13-120 ms, and the last worker took three to five times the median.
+A late worker's feeders have about 19 different standbys, and the leader encodes a history for each on its event loop: these forecasts sent 21 to 1,959 hedged requests, against at most 5 on 32 cores.
+
+**With an hour of look-ahead, on 128 cores,** no plan was ready within its 35 s, so every forecast counts as infinite. Three, from the start of the case until its result was stored:
+
+|Phase|Rounds|50%|90%|Last|States, %|Why last, ms|Request, ms|Core-s|
+|-|-|-|-|-|-|-|-|-|
+|load||||0.03|0 0 0 0 0 100|||0.0|
+|plan||||31.07|0 0 0 0 0 100|||0.7|
+|reduce|1.0|0.50|0.60|1.02|49 10 23 0 17 0|83 93 461 -119|514; 1061|38.6|
+|screening|11.0|3.59|4.24|5.03|28 3 7 0 63 0|266 66 101 1011|128; 413|152.4|
+|master||||1.72|1 0 2 0 0 97|||1.8|
+|start|1.0|0.12|0.19|0.23|36 10 10 0 44 0|15 10 65 16|89; 248|8.7|
+|steps|19.0|1.48|1.92|2.33|17 6 22 0 55 0|69 244 465 67|35; 142|41.4|
+|rounding|1.0|0.19|0.31|0.46|46 8 4 0 42 0|132 57 45 33|173; 400|18.6|
+|assemble||||0.06|0 0 0 0 0 100|||0.0|
+|verify|1.0|0.26|0.32|0.41|25 7 35 0 32 0|41 29 119 -37|231; 393|10.3|
+|store|1.0|0.26|0.27|0.32|0 0 11 68 4 17|0 0 0 65|103; 175|0.1|
+|all|35.0|39.27|40.72|42.67|5 1 3 0 10 81|607 500 1256 1036|52; 523|272.6|

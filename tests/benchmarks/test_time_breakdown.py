@@ -1,0 +1,58 @@
+"""The accounting of ``benchmarks.time_breakdown``, on spans whose answers are known."""
+
+import logging
+import time
+
+import pytest
+
+from benchmarks.time_breakdown.phases import Timeline
+from benchmarks.time_breakdown.spans import Span, measure_clock_offsets, read_spans, shift_span
+from tdopf.cluster.runtime.logs import JsonFormatter
+from tdopf.cluster.transport import trace
+
+WORKERS = {"host:0": "worker-0", "host:1": "worker-1"}
+
+
+def create_request(index, end, item_seconds):
+    """The call begins at 1 s, and takes 0.1 s in each direction."""
+    call = {"method": "worker.execute_work", "address": ["host", index], "call_id": 7}
+    return [
+        Span("call", "coordinator-0", 1.0, end, call),
+        Span("serve", f"worker-{index}", 1.1, end - 0.1, {"call_id": 7}),
+        Span("compute", f"worker-{index}", 1.1, end - 0.1, {"item_seconds": item_seconds}),
+    ]
+
+
+SPANS = [
+    Span("phase", "coordinator-0", 0.5, 5.0, {"phase": "solve"}),
+    Span("round", "coordinator-0", 1.0, 4.0, {"operation": "STEP", "factorized_nodes": 30.0}),
+    *create_request(0, 2.0, [0.4, 0.4]),
+    *create_request(1, 4.0, [0.6, 1.7]),
+    Span("write", "storage-0", 5.25, 5.5, {}),
+]
+
+
+def test_segments_account_for_the_whole_latency():
+    segments = Timeline(SPANS, WORKERS, 0.0, 6.0).list_segments()
+    expected = [("ingest", 0.5), ("master", 0.5), ("steps", 3.0), ("master", 1.0), ("publish", 1.0)]
+    assert [(segment.phase, segment.seconds) for segment in segments] == expected
+    steps, publication = segments[2], segments[4]
+    assert (steps.half_seconds, steps.most_seconds, steps.last_worker) == (1.0, 3.0, "worker-1")
+    assert steps.state_seconds == pytest.approx({"compute": 1.55, "core": 0.25, "send": 0.2, "workers": 1.0})
+    assert steps.cause_seconds == pytest.approx({"work": 0.2, "item": 1.3, "core": 0.5, "late": 0.0})
+    assert +publication.state_seconds == pytest.approx({"disk": 0.25, "serial": 0.75})
+
+
+def test_calls_reveal_the_offset_of_a_clock():
+    spans = [shift_span(span, 0.03 * (span.process == "worker-1")) for span in SPANS]
+    offsets = measure_clock_offsets(spans, WORKERS, {"worker-0": "a", "worker-1": "b"})
+    assert offsets == pytest.approx({"a": 0.0, "b": 0.03})
+
+
+@pytest.mark.parametrize(("level", "count"), [(logging.INFO, 0), (logging.DEBUG, 1)])
+def test_spans_are_logged_only_at_level_debug(tmp_path, caplog, level, count):
+    with caplog.at_level(level, trace.__name__):
+        trace.record_span("write", time.monotonic() - 2.0, byte_count=5)
+    (path := tmp_path / "node.log").write_text("\n".join(map(JsonFormatter("storage-0").format, caplog.records)))
+    spans = [(span.kind, span.process, span.fields["byte_count"], span.seconds > 1.9) for span in read_spans([path])]
+    assert spans == [("write", "storage-0", 5, True)] * count
