@@ -93,6 +93,7 @@ class Horizon:
     batteries: Batteries
     calibration: FeederCalibration | None = None
     shortage: ShortagePolicy | None = None
+    required_mwh: FloatArray | None = None  # [interval, battery]: a further floor, for which a battery must charge.
 
 
 @dataclass(frozen=True, slots=True)

@@ -39,6 +39,7 @@ class HorizonModel:
 
     def __init__(self, horizon: Horizon, *, is_crossing: bool = False, route_pu: FloatArray | None = None) -> None:
         self.horizon, self.feeders = horizon, ReducedFeeders(horizon)
+        self._is_crossing, self._route_pu = is_crossing, route_pu
         self.interval_count, self.base_mva = len(horizon.networks), horizon.networks[0].base_mva
         # A later shortage is the best reason to prepare, so a plan sheds load even if no result may.
         self.shortage = horizon.shortage or ShortagePolicy()
@@ -64,7 +65,9 @@ class HorizonModel:
                 tables[index] = narrow_ranges(tables[index], center_mw, margin_mw)
         ramp_hours = horizon.duration_hours.clip(max=horizon.duration_hours[0] if is_crossing else np.inf)
         tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, ramp_hours)
-        self.batteries = resolve_energy_limits(self._limit_batteries(tables), horizon.duration_hours)
+        self.batteries = resolve_energy_limits(
+            self._limit_batteries(tables), horizon.duration_hours, horizon.required_mwh
+        )
         self.islands = [self._build_island(index, table) for index, table in enumerate(tables)]
 
     @property
@@ -72,6 +75,9 @@ class HorizonModel:
         """Of an island's formulation."""
         lines = self.islands[0].dc_lines
         return self.generator_count + (2 * len(lines.from_index) if lines else 0)
+
+    def replace_horizon(self, horizon: Horizon) -> "HorizonModel":
+        return HorizonModel(horizon, is_crossing=self._is_crossing, route_pu=self._route_pu)
 
     def build_problem(self, options: SolverOptions) -> MasterProblem:
         problem, durations = MasterProblem(join_networks(self.islands), options), self.horizon.duration_hours
@@ -103,6 +109,11 @@ class HorizonModel:
         own_mw, (discharging, charging) = p_mw[:, : self.own_count].copy(), self.battery_rows[:, self._own_batteries]
         own_mw[:, discharging] += p_mw[:, charging]
         return own_mw
+
+    def compute_battery_outputs(self, p_mw: FloatArray) -> FloatArray:
+        """Return [interval, battery], given ``p_mw`` [interval, row of an island]."""
+        battery_mw: FloatArray = p_mw[:, self.battery_rows].sum(axis=1) / self.feeders.battery_gain
+        return battery_mw
 
     def compute_feeder_draws(self, power_mva: np.ndarray) -> np.ndarray:
         """Return MVA [interval, feeder], given the outputs ``power_mva`` [interval, row of an island]."""

@@ -41,6 +41,7 @@ class Start(StrEnum):
     COLD = "plan_cold"
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
     SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
+    RESTRICTED = "plan_restricted"  # With the energy for the batteries' reserve, from the first run's dispatch.
     RELAXED = "plan_relaxed"  # Like CROSSING after failures, with small costs.
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
 
@@ -119,7 +120,10 @@ def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
 
 
 def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, is_secured: bool) -> SolverOptions:
-    """A large warm plan is screened once, after its run. The next case's plan has the corrected rows."""
+    """A large warm plan is screened once, after its run. The next case's plan has the corrected rows.
+
+    Any other large run converges before its first pass, so that a deadline during the passes leaves a plan and rows.
+    """
     options = options if start == Start.COLD else replace(options, iteration_limit=_ITERATION_LIMIT)
     if not is_secured:
         return options
@@ -129,8 +133,8 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
         return replace(options, security=replace(options.security, gap_work=1.0, largest_relative_gap=gap))
     security = replace(
         options.security,
-        coarse_pass_limit=0 if start == Start.WARM else _COLD_PASS_LIMIT,
-        final_pass_limit=int(start != Start.WARM),
+        coarse_pass_limit=0,
+        final_pass_limit=0 if start == Start.WARM else _COLD_PASS_LIMIT,
         unpriced_tolerance=_UNPRICED_TOLERANCE,
         final_tolerance=_UNPRICED_TOLERANCE,
         relative_gap=_RELATIVE_GAP,

@@ -3,10 +3,11 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.model.plan import Plan
+from tdopf.model.plan import Horizon, Plan
 from tdopf.model.reserves import compute_shortfalls
 from tdopf.model.solution import TransmissionSolution
 from tdopf.solver.master.path import SolvePath
+from tdopf.solver.plan.battery_reserve import list_restrictions
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.storage import compute_stored_energy
 from tdopf.solver.plan.transfer import build_transfer, compute_opportunity_costs
@@ -21,7 +22,7 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
     solution = build_solution(point.problem, point.iterate, np.empty(0), np.empty(0))
     p_mw = solution.generator_p_mw.reshape(count, -1)
     generator_p_mw = model.sum_own_outputs(p_mw)
-    battery_p_mw = p_mw[:, model.battery_rows].sum(axis=1) / model.feeders.battery_gain
+    battery_p_mw = model.compute_battery_outputs(p_mw)
     return Plan(
         generator_p_mw=generator_p_mw,
         group_p_mw=p_mw[:, model.group_rows] / model.feeders.group_gain,
@@ -36,6 +37,18 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
         solve_path=tuple(map(str, path.entries)),
         warm_start=warm_start,
     )
+
+
+def list_reserve_restrictions(model: HorizonModel, point: MasterPoint) -> list[Horizon]:
+    """Return the horizons of ``battery_reserve.py``, if the batteries' awards at ``point`` lack their energy."""
+    solution, horizon = build_solution(point.problem, point.iterate, np.empty(0), np.empty(0)), model.horizon
+    if solution.reserve_mw is None:
+        return []
+    p_mw, reserve_mw = (
+        each.reshape(model.interval_count, -1) for each in (solution.generator_p_mw, solution.reserve_mw)
+    )
+    stored_mwh = compute_stored_energy(horizon.batteries, model.compute_battery_outputs(p_mw), horizon.duration_hours)
+    return list_restrictions(horizon, reserve_mw, stored_mwh)
 
 
 def compute_cost(model: HorizonModel, point: MasterPoint) -> float:

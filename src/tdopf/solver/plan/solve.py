@@ -17,7 +17,7 @@ from tdopf.solver.plan import crossing
 from tdopf.solver.plan.crossing import CrossingState, PlannedInterval, Target
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.runs import RunInputs, Solution, Start, execute_run
-from tdopf.solver.plan.schedule import build_plan, compute_cost
+from tdopf.solver.plan.schedule import build_plan, compute_cost, list_reserve_restrictions
 
 ITERATION_BUDGET = 250  # Of all runs of a plan, without its final N-1 passes.
 # No result has a plan's powers, and the reduced feeders are less accurate than this.
@@ -78,6 +78,7 @@ class _PlanSolve:
                 solution = self._execute_run(Start.WARM, model) if self._inputs.warm_start else None
                 solution = solution or self._execute_run(Start.COLD, model)
                 solution = self._leave_surplus(solution) if solution else self._recover_from_failures(model)
+            solution = solution and self._restrict_reserves(solution)
         except SolveError as error:
             if not (solution or isinstance(error, _BudgetSpentError)):
                 raise
@@ -132,6 +133,12 @@ class _PlanSolve:
             if second:
                 return second
         return first
+
+    def _restrict_reserves(self, first: Solution) -> Solution:
+        """Return the cheapest solution in which the batteries have the energy for their awards, or else ``first``."""
+        models = map(first.model.replace_horizon, list_reserve_restrictions(first.model, first.iterate.point))
+        solutions = filter(None, (self._execute_run(Start.RESTRICTED, each, first.get_dispatch()) for each in models))
+        return min(solutions, key=lambda each: compute_cost(each.model, each.iterate.point), default=first)
 
     def _continue_crossing(self, model: HorizonModel) -> Solution | None:
         state = self._state

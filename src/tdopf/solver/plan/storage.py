@@ -55,13 +55,24 @@ def compute_withdrawal(batteries: Batteries, p_mw: FloatArray) -> FloatArray:
     return np.maximum(p_mw / batteries.discharge_efficiency, p_mw * batteries.charge_efficiency) + batteries.idle_mw
 
 
-def resolve_energy_limits(batteries: Batteries, duration_hours: FloatArray) -> Batteries:
+def compute_highest_energy(batteries: Batteries, duration_hours: FloatArray) -> FloatArray:
+    """Return the most MWh [interval, battery] that each can have at an interval's start."""
+    stored_mwh = [batteries.stored_mwh]
+    for hours, p_min_mw, capacity_mwh in zip(duration_hours, batteries.p_min_mw, batteries.capacity_mwh, strict=True):
+        stored_mwh.append(np.minimum(stored_mwh[-1] - hours * compute_withdrawal(batteries, p_min_mw), capacity_mwh))
+    return np.array(stored_mwh[:-1])
+
+
+def resolve_energy_limits(
+    batteries: Batteries, duration_hours: FloatArray, required_mwh: FloatArray | None
+) -> Batteries:
     """Return ``batteries`` with duties and energy limits that some schedule meets. One that cannot bind is infinite.
 
-    A battery below its first floor need not charge. It does charge for a later floor that is higher.
+    A battery below its first floor need not charge. It does for a later floor that is higher, and for ``required_mwh``.
     """
     floor_mwh, capacity_mwh = batteries.floor_mwh.copy(), batteries.capacity_mwh.copy()
     floor_mwh = np.where(floor_mwh > floor_mwh[0], floor_mwh, np.minimum(floor_mwh, batteries.stored_mwh))
+    floor_mwh = floor_mwh if required_mwh is None else np.maximum(floor_mwh, required_mwh)
     p_min_mw, p_max_mw, rated_mw = batteries.p_min_mw.copy(), batteries.p_max_mw.copy(), compute_rated_power(batteries)
     least = most = batteries.stored_mwh
     for hours, floor, capacity, p_min, p_max in zip(

@@ -40,7 +40,8 @@ def compute_opportunity_costs(model: HorizonModel, point: MasterPoint) -> Opport
         scale = point.problem.cost_scale * model.base_mva * family.interval_weight[0]
         for chain, duals in zip(family.chains, family.sum_by_row(family.sign * point.iterate.z[rows]), strict=True):
             energy_group_count = CAPACITY_GROUP + 1 if isinstance(chain, StorageChain) else 0
-            duals[:, : energy_group_count * count : count] = 0.0  # The binding case has these rows itself.
+            if model.horizon.required_mwh is None:  # The binding case has its first energy rows itself.
+                duals[:, : energy_group_count * count : count] = 0.0
             for group, force in enumerate(chain.list_group_forces(duals)):
                 total = costs.energy if group < energy_group_count else costs.ramp
                 total[chain.members[:, ::count]] -= force[:, ::count] / scale
