@@ -1,9 +1,11 @@
 """Writes that a host of an earlier release could miss or undo are refused until every host is upgraded."""
 
+from functools import partial
+
 import httpx
 import pytest
 
-from tdopf.api.errors import ConflictError, NotFoundError
+from tdopf.api.errors import ConflictError, InvalidRequestError, NotFoundError
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
 from testbed.cluster import INFRASTRUCTURE_ROLES
@@ -72,6 +74,33 @@ def test_result_states_stored_energy_only_once_every_host_is_upgraded(tmp_path):
         for directory in directories:
             directory.record_hosts_upgraded()
         assert publish_forecast(client, "main", 1).read_table("ders")["stored_kwh"].max() == 400
+
+
+def test_table_with_new_columns_is_refused_by_a_gateway_that_would_store_an_earlier_version(tmp_path):
+    """The leader, which validates priority forecasts, already knows that every host is upgraded."""
+    table = b"offset_minutes,element,scale\n,bus.*,1\n5,bus.2,1.3\n"
+    with (
+        start_deployment(tmp_path, "abc") as cluster,
+        Client(cluster.urls[0], cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        publish_forecast(client, "main", 0)
+        directory = cluster.get_host(cluster.config.get_node("gateway-0").host).directory
+        directory.common_format_version_path.write_text("4\n")
+        cluster.stop_node("gateway-0")
+        cluster.start_node("gateway-0")
+
+        refusal = partial(pytest.raises, InvalidRequestError, match="offset_minutes only once every host is upgraded")
+        with refusal():
+            client.submit_batch("main", [table])
+        for _ in range(5):  # A slow leader's verdict would go unnoticed.
+            with refusal():
+                client.submit_forecast("main", table, format_interval(1))
+        batch = client.wait_for_batch(client.submit_batch("main", [encode_forecast(), b"element,scale\nbus.99,1\n"]))
+        assert [each.status for each in client.get_batch_summary("main", batch.batch_id)] == ["published", "failed"]
+
+        directory.record_hosts_upgraded()
+        assert publish_forecast(client, "main", 1, table).summary.look_ahead_minutes == 10
 
 
 def test_client_sends_none_of_them_to_a_gateway_of_an_earlier_release(monkeypatch):

@@ -82,9 +82,7 @@ class InputLoader:
     async def validate_submission(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
         """Like ``validate_table``, and keep the newest forecast, so that ``load_forecast`` does not parse it again."""
         model, ref = await asyncio.gather(self.load_model(version), asyncio.to_thread(compute_blob_ref, table))
-        parsing = asyncio.ensure_future(
-            self._parse_forecast(model, table, source, TABLE_VERSION, self._catalog.get_table_version())
-        )
+        parsing = asyncio.ensure_future(self._parse_forecast(model, table, source, TABLE_VERSION))
         self._submissions = {(version, ref, TABLE_VERSION): parsing}
         forecast = (await asyncio.shield(parsing)).forecast
         await self.check_limit_rows(model, list_unchecked_overrides(forecast), source)
@@ -148,13 +146,9 @@ class InputLoader:
         model, table = await asyncio.gather(self.load_model(version), self._blobs.get(ref))
         return await self._parse_forecast(model, table, _STORED_SOURCE, table_version)
 
-    async def _parse_forecast(
-        self, model: LoadedModel, table: bytes, source: str, version: int, stored_version: int = TABLE_VERSION
-    ) -> LoadedForecast:
+    async def _parse_forecast(self, model: LoadedModel, table: bytes, source: str, version: int) -> LoadedForecast:
         key = model.version.manifest.digest
-        job = ParseJob(
-            table, source, model.index, key, returns_forecast=True, table_version=version, stored_version=stored_version
-        )
+        job = ParseJob(table, source, model.index, key, returns_forecast=True, table_version=version)
         reply, digest = await asyncio.gather(
             self._parsers.parse_table(job), asyncio.to_thread(compute_forecast_digest, table)
         )

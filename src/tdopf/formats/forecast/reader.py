@@ -62,6 +62,7 @@ from tdopf.formats.forecast.versions import (
     LENIENT_TABLE_VERSION,
     SYNONYM_TABLE_VERSION,
     TABLE_VERSION,
+    UPGRADE_CONDITION,
     VERSION_1_VALUE_COLUMNS,
     VERSION_4_VALUE_COLUMNS,
 )
@@ -191,7 +192,7 @@ def parse_forecast(
     if (offsets := read_offsets(table.data, source)) is None:
         return _resolve_interval(table.data, index, source, warnings, is_lenient, stored_version)
     if stored_version <= SYNONYM_TABLE_VERSION:
-        raise InputError(f"{source}: a row can have {OFFSET_COLUMN} only once every host is upgraded")
+        raise InputError(f"{source}: a row can have {OFFSET_COLUMN} {UPGRADE_CONDITION}")
     warnings += describe_ignored_values(table.data, offsets, source)
     return _resolve_horizon(table.data, offsets, index, source, warnings)
 
@@ -292,12 +293,12 @@ def _refuse_version_4_values(
     for kind in (*new_columns, ElementClass.DCLINE, ElementClass.SHUNT):
         for name, own_values in select_class_columns(network, values, kind).items():
             if name in new_columns.get(kind, values) and not np.isnan(own_values).all():
-                problems.add(f"a {kind.name.lower()} row can have {name} only once every host is upgraded")
+                problems.add(f"a {kind.name.lower()} row can have {name} {UPGRADE_CONDITION}")
     for name in (*VERSION_4_VALUE_COLUMNS, "measured_p_mw"):
         if name in feeders.columns:
-            problems.add(f"a feeder's row can have {name} only once every host is upgraded")
+            problems.add(f"a feeder's row can have {name} {UPGRADE_CONDITION}")
     if any(not np.isnan(row.in_service) for rows in feeders.limit_rows.values() for row in rows):
-        problems.add("a line or capacitor row can have in_service only once every host is upgraded")
+        problems.add(f"a line or capacitor row can have in_service {UPGRADE_CONDITION}")
     problems.raise_if_any()
 
 

@@ -8,6 +8,9 @@ SYNONYM_TABLE_VERSION = 3
 # and its bus.* and gen.* apply to every bus and generator.
 LENIENT_TABLE_VERSION = 2
 
+# Ends each problem of a table that is valid, but needs a later version than the one with which it would be stored.
+UPGRADE_CONDITION = "only once every host is upgraded"
+
 # Earlier versions ignored these columns.
 VERSION_4_VALUE_COLUMNS = (
     *("requirement_mw", "reserve_max_mw", "reserve_cost_per_mwh", "flow_min_mw", "flow_max_mw"),

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from aiohttp import web
 from msgspec import Meta
+from msgspec.structs import replace
 
 from tdopf.api.batches import Batch, BatchRequest, BatchStatus, StudySummary
 from tdopf.api.types import CSV_MEDIA_TYPE, Case
@@ -22,6 +23,7 @@ from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
 from tdopf.cluster.config.schema import Role, compute_majority
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.transport.tasks import map_concurrently
+from tdopf.formats.forecast.versions import TABLE_VERSION, UPGRADE_CONDITION
 from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import NODES_FILE
 from tdopf.model.case_status import CaseStatus
@@ -93,10 +95,24 @@ async def submit_batch_study(
     pause_end = time.monotonic() + MAX_PAUSE_SECONDS  # For all pauses together, which the client's timeout must cover.
     await gateway.priority.pause_batch()
     async with receive_table(gateway, request) as table:
+        if gateway.catalog.get_table_version() < TABLE_VERSION:
+            await _refuse_later_table_version(gateway, grid_id, record, table, label or f"table {index}")
         await gateway.priority.wait_for_forecasts(pause_end - time.monotonic())
         forecast = await gateway.table_writer.write_table(table, pause_end - time.monotonic())
     case = await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast, PRINCIPAL.get().name)
     return describe_case(case)
+
+
+async def _refuse_later_table_version(
+    gateway: Gateway, grid_id: GridId, batch: BatchRecord, table: bytes, source: str
+) -> None:
+    """The stored version's rules would ignore a newer column. Any other problem fails the study, as usual."""
+    grid = replace(await gateway.catalog.get_grid(grid_id), model=batch.model)
+    try:
+        await gateway.inputs.validate_table(grid, table, source)
+    except InputError as error:
+        if any(problem.endswith(UPGRADE_CONDITION) for problem in error.problems):
+            raise
 
 
 @ROUTES.add("GET", _BATCH_PATH, Access.READ)

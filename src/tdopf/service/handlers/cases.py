@@ -29,6 +29,7 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
 from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
@@ -406,4 +407,7 @@ async def _validate_and_store(
         if get_work_class() is not WorkClass.PRIORITY:
             warnings = await gateway.inputs.validate_table(grid, table, file_name)
             return await gateway.table_writer.write_table(table), warnings
+        if gateway.catalog.get_table_version() < TABLE_VERSION:  # The leader validates by the newest rules only.
+            warnings = await gateway.inputs.validate_table(grid, table, file_name)
+            return await gateway.context.blobs.put(table), warnings
         return await ingest_priority_table(gateway.context, gateway.inputs, grid, table, file_name)
