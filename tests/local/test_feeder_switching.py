@@ -164,6 +164,18 @@ def test_new_rows_wait_for_the_end_of_an_upgrade(grid, rows):
         parse_forecast(f"feeder,element,{rows}\n".encode(), index_grid(grid), stored_version=3)
 
 
+@pytest.mark.parametrize(
+    ("element", "commands"),
+    [("line.fused", "Open Line.fused 2 2"), ("capacitor.fixed", "Open Capacitor.fixed 1 2")],
+)
+def test_model_of_an_earlier_release_refuses_to_close_a_partly_open_element(tmp_path, element, commands):
+    grid = read_switching_grid(tmp_path, f"Edit Line.spare bus1=unconnected\n{commands}")
+    grid = replace(grid, feeders=(replace(grid.feeders[0], switching=None),))
+    with pytest.raises(InputError, match=f"'{element}'.*run grid add again"):
+        read_rows(tmp_path, grid, f"{element},true")
+    read_rows(tmp_path, grid, f"{element},false", "capacitor.steps,true")
+
+
 @requires_public_data
 @pytest.mark.parametrize(
     ("name", "rows"),

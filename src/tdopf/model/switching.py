@@ -93,9 +93,8 @@ def find_switching_problems(feeder: Feeder, rows: Sequence[LimitRow]) -> Iterato
     whole, switching = build_whole_feeder(feeder), feeder.switching
     circuit, names = whole.circuit, encode_names([row.element for row in rows])
     is_known = np.isin(names, np.append(circuit.lines.name, circuit.elements.name))
-    if not switching:  # Such a model has a line that is open at one end as an element, like some closed ones.
-        is_doubtful = np.isin(names, circuit.elements.name) & np.strings.startswith(names, b"line.")
-        is_known &= ~(is_doubtful & np.array([row.in_service == 1 for row in rows]))
+    if not switching:  # Such a model stores an element that has some open terminals or conductors like a closed one.
+        is_known &= np.isin(names, get_device_names(circuit)) | np.array([row.in_service == 0 for row in rows])
     has_no_step = [len(capacitor.admittance_by_setting) == 1 for capacitor in circuit.capacitors]
     is_isolated = np.isin(names, get_device_names(circuit)[len(circuit.regulators) :][np.array(has_no_step, np.bool_)])
     for row, has_name, has_no_setting in zip(rows, is_known, is_isolated, strict=True):
@@ -107,8 +106,8 @@ def find_switching_problems(feeder: Feeder, rows: Sequence[LimitRow]) -> Iterato
         elif not (has_name or switching):
             yield (
                 row,
-                "it is no line or capacitor that is known to be closed. An earlier release stored this model without "
-                "the open ones; run grid add again to switch those",
+                "an earlier release stored this model without its open lines, capacitors and conductors, so a row can "
+                "only open one that is closed; run grid add again",
             )
         elif not (has_name or (switching and row.element in switching.closing_commands)):
             yield row, "unknown element; the feeder has no such line or capacitor that the source can energise"
