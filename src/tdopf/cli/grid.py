@@ -93,6 +93,8 @@ def check_directory(
         print_table(columns, [[getattr(finding, column) for column in columns] for finding in findings])
         if names := ", ".join(finding.feeder for finding in findings if finding.replaces_voltage_levels):
             click.echo(f"\nFor {names}, the voltage limits must be the feeder's only row in the voltage_levels table.")
+    elif grid.header.settings.emergency_limits:
+        click.echo(f"Grid {grid.header.name} is valid, and all {len(grid.feeders)} feeders have a power flow.")
     else:
         click.echo(f"Grid {grid.header.name} is valid, and the limits of all {len(grid.feeders)} feeders can hold.")
     if not as_json:

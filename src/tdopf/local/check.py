@@ -55,10 +55,13 @@ def _widen_limits(overrides: FeederOverrides, limits: Sequence[float]) -> Feeder
 
 
 def list_unchecked_conditions(grid: Grid, forecast: Forecast | None) -> list[str]:
-    """Return what can make a case fail although ``check_grid`` has no finding."""
+    """Return what can make a case fail or degraded although ``check_grid`` has no finding."""
     settings = grid.header.settings
     conditions = {
         "the transmission network: its generators, its branches and the bus voltages that it can hold": True,
+        "the feeders' limits, which may be exceeded at a price; check a copy without [emergency_limits] for those": (
+            settings.emergency_limits is not None
+        ),
         "generator ramp limits": settings.generator_ramp_mw is not None,
         "whole positions of taps and capacitors, and their moves from the last result": any(
             (feeder.conditions.device_setting_min < feeder.conditions.device_setting_max).any()
