@@ -34,3 +34,20 @@ Solving again as an automatic correction would get a new deadline, but `submit -
 a table without the suspects. Bisection would find any culprit, but takes 12 solves; the feeders in the verdict are tried twice, and then all rows go.
 
 A solve can also fail by taking too long. Giving up at half of the deadline would lose an interval that is merely hard, so that applies only while the previous forecast was fast.
+
+## Measurements
+
+`python -m benchmarks.operators` on the generated full-scale grid, seed 6143, with one 32-core AMD EPYC machine. Each run has four forecasts with contributions and four without,
+and 2,400 operators that long-poll throughout. Times are seconds: the median, and the worst in parentheses.
+
+| Rows of each operator | Submission without | With | Publication without | With | Setpoints after the publication | All contributions at once |
+|---|---|---|---|---|---|---|
+| All, 1.3 million in total | 0.17 (1.39) | 0.77 (1.83) | 2.06 (3.37) | 2.74 (3.77) | 0.76 (1.21) | 13.4 (14.9) |
+| The same, again | 0.18 (0.81) | 0.66 (0.78) | 2.22 (2.81) | 2.72 (2.95) | 0.70 (1.11) | 15.2 (16.4) |
+| 10 | 0.17 (0.57) | 0.53 (0.58) | 2.19 (2.43) | 2.53 (2.67) | 0.63 (1.04) | 13.1 (14.7) |
+
+Creating the 2,400 tokens took 0.09-0.13 s, and revoking one 1.6 s.
+
+The readers meet their 2 s. The forecast is 0.3-0.7 s slower, or 15-33%, all of it in the submission. Even ten rows each cost 0.36 s, because the region's whole table is decoded,
+matched and encoded again; that is the price of the chosen design, and what an overlay on the leader would save. Each gateway follows the contributions and keeps their rows in memory,
+so that the submission fetches none. That change's own gain was not measured.
