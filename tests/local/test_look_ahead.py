@@ -229,3 +229,10 @@ def test_no_load_is_shed_to_ramp_down_for_a_later_surplus(tmp_path):
 def test_unusual_horizon_has_a_plan(grid, rows):
     files = solve_rows(grid, f"offset_minutes,feeder,element,scale,in_service,cost_per_mwh\n{rows}")
     assert read_summary(files)["look_ahead_minutes"] > 0
+
+
+def test_battery_follows_its_plan_if_the_first_offset_exceeds_the_interval(tmp_path):
+    table = "offset_minutes,element,cost_per_mwh\n,gen.*,100\n15,gen.*,50"
+    files = solve_rows(read_grid(tmp_path, BATTERY), table)
+    assert read_plan(files, "storage.unit")[0] == pytest.approx(0.04, abs=1e-3)
+    assert read_column(files, "ders", "p_kw") == pytest.approx([40], abs=2)
