@@ -5,6 +5,7 @@ Interval 0 is the binding one. Power is delivered power, so it is negative while
 
 from dataclasses import dataclass
 from enum import StrEnum, auto
+from math import inf
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.shortage import ShortagePolicy
@@ -94,6 +95,7 @@ class Horizon:
     calibration: FeederCalibration | None = None
     shortage: ShortagePolicy | None = None
     required_mwh: FloatArray | None = None  # [interval, battery]: a further floor, for which a battery must charge.
+    setpoint_hours: float = inf  # For how long the binding case requires a battery to sustain its setpoint.
 
 
 @dataclass(frozen=True, slots=True)

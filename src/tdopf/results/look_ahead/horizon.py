@@ -102,6 +102,7 @@ def build_horizon(
         batteries=(batteries := _join_batteries(header, networks, reduced)),
         calibration=_calibrate_feeders(reduced, groups, batteries, exact) if exact else None,
         shortage=settings.shortage,
+        setpoint_hours=forecast.feeders.interval_hours,
     )
 
 

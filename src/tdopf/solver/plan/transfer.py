@@ -36,11 +36,13 @@ class OpportunityCosts(NamedTuple):
 
 def compute_opportunity_costs(model: HorizonModel, point: MasterPoint) -> OpportunityCosts:
     costs, count = OpportunityCosts(*np.zeros((2, model.generator_count))), model.interval_count
+    horizon = model.horizon  # Normally, the binding case has the first interval's energy rows itself.
+    has_first_rows = horizon.required_mwh is None and horizon.duration_hours[0] <= horizon.setpoint_hours + 1e-9
     for family, rows in point.constraints.list_families(IntervalCoupling):
         scale = point.problem.cost_scale * model.base_mva * family.interval_weight[0]
         for chain, duals in zip(family.chains, family.sum_by_row(family.sign * point.iterate.z[rows]), strict=True):
             energy_group_count = CAPACITY_GROUP + 1 if isinstance(chain, StorageChain) else 0
-            if model.horizon.required_mwh is None:  # The binding case has its first energy rows itself.
+            if has_first_rows:
                 duals[:, : energy_group_count * count : count] = 0.0
             for group, force in enumerate(chain.list_group_forces(duals)):
                 total = costs.energy if group < energy_group_count else costs.ramp
