@@ -9,6 +9,7 @@ and each case stays near the *route* of the last one. Otherwise it would return,
 import math
 from contextlib import suppress
 from dataclasses import replace
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -30,13 +31,13 @@ from tdopf.solver.transmission.problem import compute_nominal_ranges
 _NEAR_HOURS = 1.0  # A crossing takes less, so an interval that starts later is no reason to begin one.
 # The dispatches between two minima are infeasible soon after the distant one has become the cheaper. So a crossing
 # begins if it would be this long after the searched interval, or after this multiple of that interval's offset.
-_TREND_HOURS, _LARGEST_TREND_RATIO = 1.0, 3.0
+_TREND_HOURS, _LARGEST_TREND_RATIO = 2.0, 4.0
 _SURPLUS_PRICE_RATIO = 2.0  # Of the reference price. A price of P or Q below minus this starts a search.
 _SMALLEST_GAIN = 1e-3  # Of an interval's cost.
 _ITERATION_LIMIT = 40  # Of each run of one interval.
 _TOLERANCES: dict[str, Any] = {"final_barrier_range": (1e-5, 1e-5), "primal_tolerance": 1e-3, "dual_tolerance": 1e-4}
 _LARGEST_STEP_COUNT = 12
-_LARGEST_PRICE_RATIO = 0.8  # A distant minimum relieves a surplus only if its lowest price is within this part.
+_LARGEST_PRICE_RATIO = 0.8  # A distant minimum relieves a surplus only if the lowest price falls to this part.
 _LEVEL_GROWTH, _LARGEST_SKIPPED_COUNT = 1.5, 2
 
 
@@ -47,7 +48,7 @@ class Target(NamedTuple):
 
 class PlannedInterval(NamedTuple):
     p_pu: FloatArray
-    lowest_price: float  # Of P or Q, in $/h per unit.
+    prices: FloatArray  # Of P and Q at each bus, in $/h per unit.
     has_shortage: bool  # Otherwise it shows that the interval is feasible near ``p_pu``.
 
 
@@ -150,18 +151,20 @@ def search_target(
         is_found = math.isfinite(find_minimum(options.cold_barrier, None))
         return Target(interval, iterate.master.generation[:, 0].copy()) if is_found else None
     midpoint_pu = get_generator_entries(problem.formulation, compute_nominal_ranges(problem.formulation)[0])[:, 0]
+    lowest = planned.prices.argmin()
     for dispatch in (2 * midpoint_pu - planned.p_pu, None):
         if math.isinf(cost := find_minimum(options.cold_barrier, dispatch)):
             continue
         target = Target(interval, iterate.master.generation[:, 0].copy())
-        tolerated_price = min(iterate.master.y.min() / iterate.cost_scale, 0.0) / _LARGEST_PRICE_RATIO
-        if planned.lowest_price < tolerated_price and count_steps(model, target.p_pu, planned.p_pu) > 1:
+        tolerated_price = min(iterate.master.y.flat[lowest] / iterate.cost_scale, 0.0) / _LARGEST_PRICE_RATIO
+        if planned.prices[lowest] < tolerated_price and count_steps(model, target.p_pu, planned.p_pu) > 1:
             break
     else:
         return None
     if math.isinf(own_cost := find_minimum(options.local_search_barrier, planned.p_pu)):
         return target if planned.has_shortage else None
-    is_relieved = iterate.master.y.min() / iterate.cost_scale < tolerated_price  # Without the ramps and the N-1 rows.
+    # This price has neither the ramps nor the N-1 rows.
+    is_relieved = iterate.master.y.flat[lowest] / iterate.cost_scale < tolerated_price
     return target if is_relieved and cost + _SMALLEST_GAIN * abs(cost) < own_cost else None
 
 
@@ -179,11 +182,11 @@ def has_crossed(model: HorizonModel, start_pu: FloatArray, end_pu: FloatArray, t
     return bool(abs(end_pu - target.p_pu)[rows].sum() < abs(end_pu - start_pu)[rows].sum())
 
 
-def build_fastest_ramp(model: HorizonModel, target: Target) -> FloatArray:
-    """Return the P [interval, row of an island] in per unit that approach ``target`` as fast as ``model`` allows."""
-    p_pu, own = np.tile(target.p_pu, (model.interval_count, 1)), slice(model.own_count)
-    first = model.islands[0].generators
+def limit_route(model: HorizonModel, route_pu: FloatArray) -> FloatArray:
+    """Return the P [interval, row of an island] that follow ``route_pu`` from the binding range, one step at a time."""
+    p_pu, own, first = route_pu.copy(), slice(model.own_count), model.islands[0].generators
+    step_pu = model.horizon.duration_hours[0] * model.horizon.ramp_mw_per_hour / model.base_mva
     p_pu[0, own] = p_pu[0, own].clip(first.p_min_mw[own] / model.base_mva, first.p_max_mw[own] / model.base_mva)
-    for index, reach_pu in enumerate(model.reach_mw / model.base_mva):
-        p_pu[index + 1, own] = p_pu[index + 1, own].clip(p_pu[index, own] - reach_pu, p_pu[index, own] + reach_pu)
+    for previous, following in pairwise(p_pu[:, own]):
+        following[:] = following.clip(previous - step_pu, previous + step_pu)
     return p_pu

@@ -122,8 +122,8 @@ class _PlanSolve:
             return first
         self._state = state.record_rejection(near_level)
         for interval in crossing.list_searched_intervals(levels, self._near_count):
-            lowest_price = float(prices[interval].min()) / iterate.cost_scale
-            planned = PlannedInterval(dispatch[interval], lowest_price, iterate.problem.shortage is not None)
+            has_shortage = iterate.problem.shortage is not None
+            planned = PlannedInterval(dispatch[interval], prices[interval] / iterate.cost_scale, has_shortage)
             if not (target := self._search_target(model, interval, planned)):
                 continue
             if interval < self._near_count:
@@ -144,7 +144,7 @@ class _PlanSolve:
         state = self._state
         if (route_pu := state.shift_route(self._horizon, model.row_count)) is None:
             return None
-        self._state = CrossingState()
+        self._state, route_pu = CrossingState(), crossing.limit_route(model, route_pu)  # A result may have lagged.
         model = HorizonModel(self._horizon, is_crossing=True, route_pu=route_pu)
         if solution := self._execute_run(Start.SHIFTED, model, route_pu):
             self._state = CrossingState(state.crossing_count - 1, route_pu=solution.get_dispatch())
@@ -165,7 +165,8 @@ class _PlanSolve:
     def _cross_to_target(self, start: Start, target: Target, origin_pu: FloatArray | None) -> Solution | None:
         """Return None if the run fails, or returns to the minimum of the binding dispatch ``origin_pu``."""
         model = HorizonModel(self._horizon, is_crossing=True)
-        if not (solution := self._execute_run(start, model, crossing.build_fastest_ramp(model, target))):
+        start_pu = crossing.limit_route(model, np.tile(target.p_pu, (model.interval_count, 1)))
+        if not (solution := self._execute_run(start, model, start_pu)):
             return None
         dispatch = solution.get_dispatch()
         if origin_pu is not None and not crossing.has_crossed(model, origin_pu, dispatch[target.interval], target):

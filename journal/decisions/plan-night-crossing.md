@@ -1,0 +1,27 @@
+# Crossing to the night's other minimum
+
+**Problem.** At light load, a region of `case2000_goc` absorbs its reactive surplus by importing or by exporting. The evening leaves it importing.
+At seed 9504 that is infeasible from 01:20, and the six ramp steps to the exporting minimum are infeasible from about 23:15.
+Each figure is one closed loop of `real_day --local --feeders 200 --look-ahead 60`, with forecast errors.
+
+| Variant | Outcome |
+|---|---|
+| No search | From 23:25 the last intervals export. The plan steps over the infeasible dispatches between two long intervals, and does so in every case until 01:25 |
+| A cold start of the extreme interval alone; if it is cheaper, every ramp is one short step | Seed 9504 crosses at 23:05, with prices down to -642 $/MWh. With 23:15 it does not arrive |
+| The same if it would be cheaper an hour later, by both solutions' prices and the load's trend | Seed 9504 crosses at 22:30, with prices down to -428. Seed 5312 hovers before the barrier for an hour, and three cases lose their plan |
+| Each case starts from the last one's dispatch, shifted | The two-bus night returns to the importing minimum, which is still the cheaper |
+| Its advisory intervals also stay within a quarter of a step of that route | Seeds 9504 and 5312 cross in five to six cases. Seed 5314 starts at 23:15, lags behind its route, and reaches prices of -87,000 |
+| **The trend is extrapolated for two hours, the route waits for the binding result, and relief is judged at one bus** | Seed 5314 can start at 22:25, where the plan's lowest price is -136 |
+
+**Why it hovered.** Each island continued from its own last dispatch, so the binding one stayed at the foot of the barrier, which is a local minimum.
+
+**The search's starts.** A cold start finds the exporting minimum at seed 9504, but not at 5314, whose plans then failed from 02:45.
+The wholly mirrored dispatch at the cold barrier finds it at both. A regional mirror at a barrier of 0.01, as in the prototype, found it in 4 of 8 and 0 of 3 tries.
+
+**Far intervals.** With four hours, the importing minimum became infeasible at the horizon's end, and plans took 89-250 iterations.
+An interval beyond the first hour is therefore moved to the other minimum by itself, without a crossing.
+
+**False searches.** Congestion on `case10192_epigrids` started a search in every case of the peak, and one crossing took 60 s. The other minimum must now have
+milder prices, a failed run near the plan's dispatch proves nothing, and after two rejections only every third case searches.
+
+**The cost.** The rule crosses before the other minimum is cheaper, and also on a night that could have stayed. Nothing moves the dispatch back in the morning, other than the end of the barrier.
