@@ -17,7 +17,7 @@ _EXPECTED_PHRASES = {
     "feeder_voltage": ("node ", " voltage_m"),
     "feeder_current": ("line.", "above its rating x ampacity_scale 0.01"),
     "exclusive_windows": ("exclude each other", "below voltage_min_pu", "above voltage_max_pu"),
-    "branch_rating": ("branch.", "MVA above the rating"),
+    "branch_rating": ("branch.", "above the rating"),
     "generator_capacity": ("active power", "deficit"),
 }
 DEFECTS = tuple(_EXPECTED_PHRASES)

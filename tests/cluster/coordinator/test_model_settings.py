@@ -31,7 +31,10 @@ async def test_new_fixed_tap_replaces_that_of_a_result_without_model_settings(tm
     }
     blobs = MemoryBlobs()
     blobs.get_many = mock.AsyncMock(return_value=[encode_feeder(old.feeder)])
-    catalog = SimpleNamespace(read_result_file=mock.AsyncMock(side_effect=lambda _, name: files[name]))
+    read_manifest = mock.AsyncMock(return_value=SimpleNamespace(files=files))
+    catalog = SimpleNamespace(
+        read_result_file=mock.AsyncMock(side_effect=lambda _, name: files[name]), read_result_manifest=read_manifest
+    )
     inputs = CaseInputs(catalog, blobs, None)
     inputs.load_model = mock.AsyncMock(side_effect=models.get)
     ref = await inputs.store_initial_state(GRID, replace(create_case(5), model=new_version))
