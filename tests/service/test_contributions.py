@@ -6,10 +6,11 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import httpx
 import pyarrow.parquet as pq
 import pytest
 
-from tdopf.api.errors import AccessDeniedError, ConflictError, InvalidRequestError, NotFoundError
+from tdopf.api.errors import AccessDeniedError, ConflictError, InvalidRequestError, NotFoundError, ServiceError
 from tdopf.client import Client
 from tdopf.cluster.collection.collector import collect_garbage
 from testbed.service import (
@@ -96,6 +97,53 @@ def test_late_rows_change_nothing_until_the_region_corrects_its_forecast(client,
     corrected = wait_for_result(client, client.correct_forecast(grid, encode_forecast(), format_interval(1)))
     assert corrected.case.contribution_count == 1 and corrected.summary.objective < first.summary.objective
     assert client.correct_forecast(grid, encode_forecast(), format_interval(1)).case_id == corrected.case.case_id
+
+
+@pytest.mark.parametrize(
+    ("delayed_scale", "later_scale"), [(0.7, 0.5), (None, 0.5), (0.7, None)], ids=["rows", "withdrawal", "withdrawn"]
+)
+def test_delayed_write_does_not_undo_a_later_one(
+    cluster, client, grid, operators, monkeypatch, delayed_scale, later_scale
+):
+    def write_rows(writer, scale):
+        if scale:
+            writer.contribute_rows(grid, encode_rows("radial", scale), format_interval(0))
+        else:
+            writer.withdraw_contribution(grid, "radial", format_interval(0))
+
+    def hold_write(transport, request):
+        """A proxy answers with an error, and delivers the request later."""
+        if request.method == "GET":
+            return handle_request(transport, request)
+        requests.append(request)
+        return httpx.Response(400)
+
+    requests, handle_request = [], httpx.HTTPTransport.handle_request
+    with monkeypatch.context() as patch, pytest.raises(ServiceError):
+        patch.setattr(httpx.HTTPTransport, "handle_request", hold_write)
+        write_rows(operators[0], delayed_scale)
+    write_rows(client, later_scale)
+    expected = client.list_contributions(grid, format_interval(0))
+    with open_http(cluster) as http:
+        assert http.send(requests[0]).status_code == 412
+    assert client.list_contributions(grid, format_interval(0)) == expected
+
+
+def test_contribution_conflicts_only_with_its_own_feeders_and_the_grids_deletion(
+    client, http, grid, operators, tmp_path
+):
+    def send_rows(etag):
+        path = f"/v1/grids/{grid}/contributions/{format_interval(1)}"
+        return http.put(path, content=encode_rows("radial", 0.5), headers={"If-Match": etag}).status_code
+
+    etag = http.get(f"/v1/grids/{grid}/contributions/etag").headers["ETag"]
+    operators[1].contribute_rows(grid, encode_rows("regulators", 0.5), format_interval(1))
+    publish_forecast(client, grid, 0)
+    assert [send_rows(each) for each in ('"other"', etag, etag)] == [412, 202, 412]
+    etag = http.get(f"/v1/grids/{grid}/contributions/etag").headers["ETag"]
+    client.delete_grid(grid)
+    client.add_grid(tmp_path / "grid")
+    assert send_rows(etag) == 412
 
 
 def test_refused_rows_leave_the_earlier_ones(client, grid, operators):

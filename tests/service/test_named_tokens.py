@@ -25,6 +25,7 @@ PRIVATE_ROUTES = [route for route in ROUTES if route.access]
 # Adding a name to one of these sets is a decision about what a limited token may learn.
 FEEDER_HANDLERS = {"get_feeder_setpoints", "get_voltage_profile", "export_opendss", "wait_for_feeder_setpoints"}
 CONTRIBUTION_HANDLERS = {"contribute_rows", "withdraw_contribution", "list_contributions", "cancel_request"}
+CONTRIBUTION_HANDLERS |= {"get_contribution_etag"}
 FEEDER_HANDLERS |= CONTRIBUTION_HANDLERS
 GRIDLESS_HANDLERS = {"list_grids", "cancel_request"}
 STUDY_HANDLERS = {"submit_study", "replay_case", "replay_with_table", "create_batch", "submit_batch_study"}

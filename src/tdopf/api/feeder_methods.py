@@ -12,6 +12,7 @@ from tdopf.api.contributions import Contributions
 from tdopf.api.errors import NoResultError, UnavailableError
 from tdopf.api.gateways import GatewayPool, decode_reply, format_path
 from tdopf.api.inputs import CaseId, ForecastTable, format_case_name, get_file_name, read_table
+from tdopf.api.preconditions import Precondition
 
 # Thousands of operators wait at once, so they renew a long poll and probe its gateway less often than other clients.
 _POLL_SECONDS, _PROBE_SECONDS = 30.0, 5.0
@@ -63,15 +64,26 @@ class FeederMethods:
         path, body = format_path("grids", grid, "contributions", format_case_name(forecast_time)), read_table(rows)
         headers, query = {"Content-Type": types.detect_table_media_type(body)}, {"file_name": get_file_name(rows)}
         return self._gateways.request_json(
-            "PUT", path, Contributions, query=query, headers=headers, body=body, probe_seconds=_PROBE_SECONDS
+            "PUT",
+            path,
+            Contributions,
+            query=query,
+            headers=headers,
+            body=body,
+            precondition=_create_precondition(grid),
+            probe_seconds=_PROBE_SECONDS,
         )
 
     def withdraw_contribution(self, grid: str, feeder: str, forecast_time: str | datetime) -> None:
         """Keep the feeder's rows for that time out of any forecast or correction that is submitted later."""
         path = format_path("grids", grid, "contributions", format_case_name(forecast_time), "feeders", feeder)
-        self._gateways.request_no_content("DELETE", path)
+        self._gateways.request_no_content("DELETE", path, precondition=_create_precondition(grid))
 
     def list_contributions(self, grid: str, case_id: CaseId) -> Contributions:
         """Return who has contributed rows for the token's feeders, and whether the case has merged them."""
         path = format_path("grids", grid, "contributions", format_case_name(case_id))
         return self._gateways.request_json("GET", path, Contributions)
+
+
+def _create_precondition(grid: str) -> Precondition:
+    return Precondition(format_path("grids", grid, "contributions", "etag"), requires_etag=True)

@@ -68,6 +68,7 @@ ROUTES = (
 
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
 _GRID_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")  # As in grid.toml.
+_HANDLERS_OF_ANY_NAME = (grids.add_grid, grids.get_grid_etag, contributions.get_contribution_etag)
 _COMMON_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
     "Referrer-Policy": "no-referrer",
@@ -122,7 +123,7 @@ class _Dispatcher:
             PRINCIPAL.set(principal)
             EXPECTED_CASE.set(request.headers.get(EXPECTED_CASE_HEADER, ""))
             grid = request.match_info.get("grid", "")
-            if grid and route.handler not in (grids.add_grid, grids.get_grid_etag) and not _GRID_NAME.fullmatch(grid):
+            if grid and route.handler not in _HANDLERS_OF_ANY_NAME and not _GRID_NAME.fullmatch(grid):
                 raise NotFoundError(f"no grid is named {grid!r}")
             with enter_work_class(self._classify_request(route, grid)):
                 await self._gateway.admission.admit_request(principal.name, grid, is_read=is_read)
@@ -166,14 +167,14 @@ class _Dispatcher:
     async def _serve_write(self, route: Route, request: web.Request) -> web.StreamResponse:
         gateway, request_id = self._gateway, requests.parse_request_id(request)
         arguments, is_admin = await route.parse_arguments(request), route.access is Access.ADMIN
-        conflict_keys = list_conflict_keys(request, arguments, is_admin=is_admin) if route.is_conditional else None
+        conflict_keys = list_conflict_keys(request, arguments, is_admin=is_admin) if route.has_conflict_keys else None
         fence = WriteFence(
             gateway.access, request_id, conflict_keys, get_if_match(request), _describe_change(route, arguments)
         )
-        if conflict_keys:  # A cancellation is right however late it is, and a contribution has no tag.
+        if conflict_keys:
             await fence.check_request(gateway.context.etcd)
-            if request.transport is None:
-                raise HttpError(503, "the client closed its connection before this write began")
+        if route.is_conditional and request.transport is None:  # A cancellation is right however late it is.
+            raise HttpError(503, "the client closed its connection before this write began")
 
         async def record_overwrite() -> None:
             """An upload records itself before its last event. Only an administrator adds keys for an unknown name."""

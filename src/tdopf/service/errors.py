@@ -6,6 +6,7 @@ import logging
 from aiohttp import web
 
 from tdopf.api.types import ErrorReply
+from tdopf.cluster.catalog.contributions import OutdatedRevisionError
 from tdopf.cluster.catalog.errors import (
     ConflictError,
     ExpiredError,
@@ -26,6 +27,7 @@ UNAVAILABLE_ERRORS = (EtcdError, StorageError, MetadataBehindError)
 _STATUS_CODES: dict[type[Exception], int] = {
     web.RequestPayloadError: 400,
     NotFoundError: 404,
+    OutdatedRevisionError: 412,
     ConflictError: 409,
     WriteCancelledError: 409,
     ExpiredError: 410,

@@ -4,6 +4,7 @@ Each write records itself under etcd keys of its grid or token. A tag holds the 
 matches a request unless a key of a conflicting write is newer. See journal/bugs/late-writes.md.
 """
 
+import math
 import re
 import zlib
 from collections.abc import Mapping, Sequence
@@ -55,12 +56,12 @@ class ConflictKeys:
 
     def format_etag(self, items: Items) -> str:
         """The text before the last hyphen changes only if the grid is added or deleted, or the token is rotated."""
-        return f'"{self._compute_checksum(items)}-{self._find_identity_revision(items)}-{self._find_revision(items)}"'
+        checksum = _compute_checksum(self.resource, items.get(keys.HISTORY_ID))
+        return f'"{checksum}-{self._find_identity_revision(items)}-{self._find_revision(items)}"'
 
     def parse_etags(self, if_match: str, items: Items) -> int | None:
         """Return the newest revision of those tags in ``if_match`` that this cluster has issued for ``resource``."""
-        matches = filter(None, (_ETAG.fullmatch(text.strip()) for text in if_match.split(",")))
-        revisions = [int(match[2]) for match in matches if match[1] == self._compute_checksum(items)]
+        revisions = _parse_revisions(if_match, _compute_checksum(self.resource, items.get(keys.HISTORY_ID)))
         return max((each for each in revisions if each <= self._find_revision(items)), default=None)
 
     def _find_identity_revision(self, items: Items) -> int:
@@ -70,10 +71,16 @@ class ConflictKeys:
     def _find_revision(self, items: Items) -> int:
         return max(self._find_identity_revision(items), _get_revision(items, self.written[0]))
 
-    def _compute_checksum(self, items: Items) -> str:
-        """A rebuilt cluster repeats the revisions, but has another history ID."""
-        history_id = items[keys.HISTORY_ID].value if keys.HISTORY_ID in items else b""
-        return f"{zlib.crc32(history_id + self.resource.encode()):08x}"
+
+def _compute_checksum(resource: str, history_item: KeyValue | None) -> str:
+    """A rebuilt cluster repeats the revisions, but has another history ID."""
+    history_id = history_item.value if history_item else b""
+    return f"{zlib.crc32(history_id + resource.encode()):08x}"
+
+
+def _parse_revisions(if_match: str, checksum: str) -> list[int]:
+    matches = filter(None, (_ETAG.fullmatch(text.strip()) for text in if_match.split(",")))
+    return [int(match[2]) for match in matches if match[1] == checksum]
 
 
 def _get_revision(items: Items, key: str) -> int:
@@ -144,6 +151,25 @@ async def read_etag_headers(etcd: EtcdClient, conflict_keys: ConflictKeys) -> di
     """The tag does not cover what the cluster changes by itself, so no cache may use it to validate a body."""
     etag = conflict_keys.format_etag(await read_conflict_items(etcd, conflict_keys))
     return {"ETag": etag, "Cache-Control": "no-store"}
+
+
+async def read_contribution_etag_headers(etcd: EtcdClient, grid: str) -> dict[str, str]:
+    """The tag holds etcd's present revision, with which a write compares the keys of its own feeders."""
+    result = await etcd.transact([], [Get(keys.HISTORY_ID), Get(keys.GRIDS + grid)])
+    history_item, grid_item = (next(iter(read), None) for read in result.reads)
+    checksum = _compute_checksum(f"grids/{grid}/contributions", history_item)
+    etag = f'"{checksum}-{grid_item.create_revision if grid_item else 0}-{result.revision}"'
+    return {"ETag": etag, "Cache-Control": "no-store"}
+
+
+async def parse_contribution_etag(etcd: EtcdClient, request: web.Request, grid: str) -> float:
+    """Return the revision in ``If-Match``, or infinity without that header."""
+    if (if_match := get_if_match(request)) is None:
+        return math.inf
+    resource, (history_item,) = f"grids/{grid}/contributions", await etcd.get_keys(keys.HISTORY_ID)
+    if not (revisions := _parse_revisions(if_match, _compute_checksum(resource, history_item))):
+        raise HttpError(412, f"If-Match {if_match!r} is no ETag of /v1/{resource}; use that of GET /v1/{resource}/etag")
+    return max(revisions)
 
 
 def get_if_match(request: web.Request) -> str | None:

@@ -91,8 +91,12 @@ class Route:
     @property
     def is_conditional(self) -> bool:
         """Whether it is a write that accepts ``If-Match``."""
-        is_write = self.method != "GET" and self.effective_reach is not Reach.FEEDER  # Such a token gets no tag.
-        return is_write and any(each in self.path for each in ("{grid}", "{scope}", "/named-tokens"))
+        return self.method != "GET" and any(each in self.path for each in ("{grid}", "{scope}", "/named-tokens"))
+
+    @property
+    def has_conflict_keys(self) -> bool:
+        """Whether the write fence checks ``If-Match``. A contribution's handler does, once it knows the feeders."""
+        return self.is_conditional and self.effective_reach is not Reach.FEEDER
 
     def names_latest(self, arguments: dict[str, Any]) -> bool:
         return any(arguments.get(name) == LATEST for name in self.case_parameter_names)

@@ -28,6 +28,10 @@ _FEEDERS_PER_TRANSACTION = 1000
 Contributions = tuple[Contribution, ...]
 
 
+class OutdatedRevisionError(ConflictError):
+    """A feeder's contributions, or its grid, are newer than the write's ``max_revision``."""
+
+
 class Exclusion(Struct, frozen=True, array_like=True):
     contribution: Contribution
     reason: str  # Its operator reads this, so it names nothing outside the feeder.
@@ -111,20 +115,23 @@ def decode_contributions(item: KeyValue | None) -> Contributions:
 
 
 async def store_contributions(
-    etcd: EtcdClient, grid: GridId, contributions: Sequence[Contribution]
+    etcd: EtcdClient, grid: GridId, contributions: Sequence[Contribution], max_revision: float
 ) -> list[Contribution]:
     """Store one contribution for each of some feeders, and return those that they replace."""
     by_feeder, time = {each.feeder: each for each in contributions}, contributions[0].forecast_time
-    previous = await _update_feeders(
-        etcd, grid, list(by_feeder), lambda feeder, stored, record: add_contribution(stored, by_feeder[feeder], record)
-    )
+
+    def add_own_contribution(feeder: str, stored: Contributions, record: GridRecord) -> Contributions:
+        return add_contribution(stored, by_feeder[feeder], record)
+
+    previous = await _update_feeders(etcd, grid, list(by_feeder), add_own_contribution, max_revision)
     return [each for each in previous if each.forecast_time == time]
 
 
-async def remove_contribution(etcd: EtcdClient, grid: GridId, feeder: str, time: datetime) -> None:
-    await _update_feeders(
-        etcd, grid, [feeder], lambda _, stored, __: tuple(each for each in stored if each.forecast_time != time)
-    )
+async def remove_contribution(etcd: EtcdClient, grid: GridId, feeder: str, time: datetime, max_revision: float) -> None:
+    def remove_time(_: str, stored: Contributions, __: GridRecord) -> Contributions:
+        return tuple(each for each in stored if each.forecast_time != time)
+
+    await _update_feeders(etcd, grid, [feeder], remove_time, max_revision)
 
 
 async def read_contributions(
@@ -146,8 +153,13 @@ async def _update_feeders(
     grid: GridId,
     feeders: Sequence[str],
     transition: Callable[[str, Contributions, GridRecord], Contributions],
+    max_revision: float,
 ) -> list[Contribution]:
-    """Apply ``transition`` to each feeder's contributions, and return all that they had before."""
+    """Apply ``transition`` to each feeder's contributions, and return all that they had before.
+
+    It changes none that were written after ``max_revision``. It also writes unchanged ones, so that the withdrawal of
+    rows that are still in transit outdates them.
+    """
     prefix, grid_key, previous = keys.format_contribution_prefix(grid.name), keys.GRIDS + grid.name, []
     for start in range(0, len(feeders), _FEEDERS_PER_TRANSACTION):
         batch = feeders[start : start + _FEEDERS_PER_TRANSACTION]
@@ -163,10 +175,16 @@ async def _update_feeders(
             conditions, writes = [Compare.create_revision(grid_key, grid_item.create_revision)], []
             stored = list(map(decode_contributions, items))
             for feeder, key, item, current in zip(batch, batch_keys, items, stored, strict=True):
-                if (updated := transition(feeder, current, record)) != current:
-                    conditions.append(Compare.mod_revision(key, item.mod_revision if item else 0))
-                    writes.append(create_record_put(key, FeederContributions(updated)))
-            if not writes or (await etcd.transact(conditions, writes)).succeeded:
+                updated, mod_revision = transition(feeder, current, record), item.mod_revision if item else 0
+                if updated != current and max(mod_revision, grid_item.create_revision) > max_revision:
+                    raise OutdatedRevisionError(
+                        f"a write to the contributions of feeder {feeder!r}, or the addition of grid {grid.name!r}, "
+                        "has followed the ETag in If-Match; repeat this write with a new ETag only if it is still "
+                        "intended"
+                    )
+                conditions.append(Compare.mod_revision(key, mod_revision))
+                writes.append(create_record_put(key, FeederContributions(updated)))
+            if (await etcd.transact(conditions, writes)).succeeded:
                 previous += [each for current in stored for each in current]
                 break
     return previous

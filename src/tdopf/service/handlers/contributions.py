@@ -29,7 +29,7 @@ from tdopf.service.handlers.cases import (
 from tdopf.service.handlers.parameters import CaseName, FeederName, GridName
 from tdopf.service.outdated_models import check_model_is_current
 from tdopf.service.permissions import PRINCIPAL, Access, Reach
-from tdopf.service.preconditions import require_upgraded_hosts
+from tdopf.service.preconditions import parse_contribution_etag, read_contribution_etag_headers, require_upgraded_hosts
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 
@@ -37,6 +37,12 @@ ROUTES = RouteTable("Contributions")
 
 _PATH = "/v1/grids/{grid}/contributions/{time}"
 _WRITE = {"actions": ("contribute",), "reach": Reach.FEEDER}
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/contributions/etag", Access.SUBMIT, status=204, **_WRITE)
+async def get_contribution_etag(gateway: Gateway, grid: GridName) -> web.Response:
+    """Get the `ETag` for the `If-Match` of a contribution or of its withdrawal."""
+    return web.Response(status=204, headers=await read_contribution_etag_headers(gateway.context.etcd, grid))
 
 
 @ROUTES.add(
@@ -51,7 +57,11 @@ async def contribute_rows(
     """
     forecast_time, principal = parse_time(time), PRINCIPAL.get()
     await require_upgraded_hosts(gateway.context, "a contribution")
-    received_at, record = await asyncio.gather(CLUSTER_CLOCK.confirm_time(), gateway.catalog.get_grid(grid))
+    received_at, record, max_revision = await asyncio.gather(
+        CLUSTER_CLOCK.confirm_time(),
+        gateway.catalog.get_grid(grid),
+        parse_contribution_etag(gateway.context.etcd, request, grid),
+    )
     check_not_too_far_ahead(gateway, record, forecast_time, received_at)
     await check_model_is_current(gateway, record)
     async with gateway.reserve_contribution(), receive_table(gateway, request, "max_contribution_bytes") as table:
@@ -62,7 +72,7 @@ async def contribute_rows(
         Contribution(rows.feeder, forecast_time, ref, rows.row_count, principal.name, principal.created_at, received_at)
         for rows, ref in zip(feeder_rows, refs, strict=True)
     ]
-    for earlier in await store_contributions(gateway.context.etcd, record.id, contributions):
+    for earlier in await store_contributions(gateway.context.etcd, record.id, contributions, max_revision):
         if earlier.submitted_by != principal.name:
             warnings += (f"feeder {earlier.feeder}: these rows replace those of token {earlier.submitted_by!r}",)
     gateway.contributions.follow_grid(grid)
@@ -78,12 +88,13 @@ async def contribute_rows(
     "DELETE", "/v1/grids/{grid}/contributions/{forecast_time}/feeders/{feeder}", Access.SUBMIT, status=204, **_WRITE
 )
 async def withdraw_contribution(
-    gateway: Gateway, grid: GridName, forecast_time: ForecastTime, feeder: FeederName
+    gateway: Gateway, request: web.Request, grid: GridName, forecast_time: ForecastTime, feeder: FeederName
 ) -> None:
     """Withdraw a feeder's rows for that time, if it has any. A case that has merged them keeps them."""
     time, record = parse_time(forecast_time), await gateway.catalog.get_grid(grid)
     await gateway.inputs.find_model_feeder(grid, record.model, feeder)
-    await remove_contribution(gateway.context.etcd, record.id, feeder.lower(), time)
+    max_revision = await parse_contribution_etag(gateway.context.etcd, request, grid)
+    await remove_contribution(gateway.context.etcd, record.id, feeder.lower(), time, max_revision)
 
 
 @ROUTES.add("GET", _PATH, Access.READ, other_statuses=(410,), actions=("read", "contribute"), reach=Reach.FEEDER)
