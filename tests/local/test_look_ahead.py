@@ -236,3 +236,24 @@ def test_battery_follows_its_plan_if_the_first_offset_exceeds_the_interval(tmp_p
     files = solve_rows(read_grid(tmp_path, BATTERY), table)
     assert read_plan(files, "storage.unit")[0] == pytest.approx(0.04, abs=1e-3)
     assert read_column(files, "ders", "p_kw") == pytest.approx([40], abs=2)
+
+
+@pytest.mark.parametrize(
+    ("points", "expected_mw"),
+    [
+        ("-40 -800 0 0 20 800 40 1600", 0),
+        ("-40 -800 0 0 20 500 40 1000", 40),
+        pytest.param(
+            "-40 -800 0 0 20 500 40 1300",
+            20,
+            marks=pytest.mark.xfail(strict=True, reason="a plan takes only a battery's slopes at 0 MW"),
+        ),
+    ],
+)
+def test_piecewise_cost_of_a_transmission_battery_gives_its_offers(tmp_path, points, expected_mw):
+    zeros = "0 0 0 0 0 0 0"
+    costs = f"mpc.gencost = [2 0 0 2 10 {zeros}; 2 0 0 2 30 {zeros}; 1 0 0 4 {points}];"
+    tables = {"batteries": "element,capacity_kwh,stored_kwh\ngen.3,100000,50000"}
+    grid = read_two_bus_grid(tmp_path, f"mpc.gen(3, 9) = 40; mpc.gen(3, 10) = -40; {costs}", tables)
+    files = solve_rows(grid, f"{HEADER}5,bus.2,150")
+    assert read_column(files, "generators", "p_mw")[2] == pytest.approx(expected_mw, abs=0.1)

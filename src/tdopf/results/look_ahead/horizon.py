@@ -11,7 +11,7 @@ from tdopf.model.forecast import Forecast, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.plan import Batteries, DerGroups, FeederCalibration, FeederTotals, Horizon
 from tdopf.model.result_tables import DERS
-from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.model.transmission import Generators, TransmissionNetwork, find_bus_indices
 from tdopf.results.look_ahead.reduction import BATTERY_GROUP, ReducedFeeder, add_energy_value
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import MasterResult
@@ -130,6 +130,9 @@ def _list_generator_batteries(header: GridHeader, networks: Sequence[Transmissio
         return np.array([getattr(each, name) for each in intervals])
 
     final_value = override_values(header.transmission.generators.cost_polynomial[rows, 1], intervals[-1].cost_per_mwh)
+    offers = np.array(list(map(stack_field, OFFER_COLUMNS)))
+    slopes = np.stack([_find_slopes_at_zero(each)[:, rows] for each in generators], axis=1)
+    offers = np.where(np.isnan(offers).all(axis=0), slopes, offers)
     efficiencies = first.charge_efficiency, first.discharge_efficiency
     return {
         "stored_mwh": get_stored_energy(first) / 1e3,
@@ -140,9 +143,20 @@ def _list_generator_batteries(header: GridHeader, networks: Sequence[Transmissio
         "capacity_mwh": stack_field("capacity_kwh") / 1e3,
         "p_min_mw": np.array([np.where(each.in_service, each.p_min_mw, 0.0)[rows] for each in generators]),
         "p_max_mw": np.array([np.where(each.in_service, each.p_max_mw, 0.0)[rows] for each in generators]),
-        **add_energy_value(list(map(stack_field, OFFER_COLUMNS)), final_value, *efficiencies),
+        **add_energy_value(list(offers), final_value, *efficiencies),
         "cost_per_mw2h": np.array([each.cost_polynomial[rows, 2] for each in generators]),
     }
+
+
+def _find_slopes_at_zero(generators: Generators) -> FloatArray:
+    """Return the $/MWh [(below, above), generator] of each piecewise-linear cost at 0 MW, and NaN without one."""
+    owner, intercept = generators.segment_generator, generators.segment_intercept
+    cost, below, above = np.full((3, len(generators.bus_index)), np.nan)
+    np.fmax.at(cost, owner, intercept)
+    is_active = np.isclose(intercept, cost[owner], rtol=1e-9, atol=1e-6)
+    np.fmin.at(below, owner[is_active], generators.segment_slope[is_active])
+    np.fmax.at(above, owner[is_active], generators.segment_slope[is_active])
+    return np.array([below, above])
 
 
 def _list_owners(counts: list[int]) -> IntegerArray:
