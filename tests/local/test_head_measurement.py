@@ -12,6 +12,7 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from testbed.grids import write_grid_directory
+from tests.support.engine_results import read_grid
 from tests.support.replay import assert_replay_agrees
 
 # The line loses 3% of the power, and one load follows the voltage. The generator is cheap, so it runs.
@@ -93,3 +94,26 @@ def test_impossible_measurement_keeps_the_forecast_loads(grid, measured_mw):
 def test_bad_row_is_refused_by_name(grid, row, message):
     with pytest.raises(InputError, match=f"data row 1 .*{message}"):
         parse_rows(grid, row)
+
+
+@pytest.mark.parametrize(
+    ("stored_kwh", "minute", "cells", "expected_kw"),
+    [(60, 5, ",0", 600), (50, 5, ",0", 600), (200, 5, ",180", 600), (60, 10, ",0", 0), (200, 5, "0,0", 0)],
+    ids=["nearly empty", "just empty", "higher floor", "empty earlier", "measured empty"],
+)
+def test_battery_follows_its_last_setpoint_until_it_is_empty(tmp_path, stored_kwh, minute, cells, expected_kw):
+    """The energy limits the next setpoint, and not the output during the measurement."""
+    battery = "New Storage.a bus1=a kv=12.47 kwrated=600 kva=600 kwhrated=200 %reserve=0 %idlingkw=0 %effdischarge=100"
+    grid = read_grid(tmp_path, battery)
+    header = "feeder,element,measured_p_mw,stored_kwh,min_stored_kwh\n"
+    first, second = (
+        parse_forecast(f"{header}{rows}\n".encode(), index_grid(grid))
+        for rows in (f"f,storage.a,,{stored_kwh},", f"f,feeder,0.3\nf,storage.a,,{cells}")
+    )
+    with LocalSolver(grid, 1) as solver:
+        files = solver.solve_forecast(first, forecast_time="2027-01-01T00:00:00Z")
+        assert decode_table(files["ders.parquet"])["p_kw"][0].as_py() == pytest.approx(600, abs=0.1)
+        files = solver.solve_forecast(second, forecast_time=f"2027-01-01T00:{minute:02}:00Z")
+    scale = decode_table(files["boundaries.parquet"])["load_scale"][0].as_py()
+    assert 300 * scale == pytest.approx(300 + expected_kw, rel=0.02)
+    assert verify_result(grid, second, files).passed
