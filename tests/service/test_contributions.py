@@ -25,6 +25,7 @@ from testbed.service import (
     wait_for_result,
     write_grid,
 )
+from tests.support.switching_grid import read_switching_grid
 
 FEEDERS = ("radial", "regulators")
 
@@ -181,6 +182,15 @@ def test_rows_that_fail_the_case_are_excluded_and_the_others_stay(client, grid, 
         wait_for_result(client, client.replay_case(grid, "latest")).summary.forecast_digest
         == result.summary.forecast_digest
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a published tap position outlasts the widened limit")
+def test_rows_of_one_interval_do_not_fail_the_next(client, tmp_path):
+    read_switching_grid(tmp_path / "switching")
+    grid, forecast = client.add_grid(tmp_path / "switching").grid.name, b"element,voltage_min_pu\nbus.2,1.0\n"
+    rows = b"feeder,element,setting,hold,voltage_max_pu\nf,transformer.reg,1.1,true,\nf,limits,,,1.2\n"
+    client.contribute_rows(grid, rows, format_interval(1))
+    assert [run_forecast(client, grid, index, forecast).reason for index in range(3)] == [None] * 3
 
 
 def test_regions_own_errors_remain_its_own(client, grid, operators):
