@@ -10,8 +10,8 @@ of noise per bus. Each result is screened again, as is the plain optimum.
 `reference` compares the cost with penalties with a monolithic AC SCOPF that starts from the result, and the prices at
 five buses with finite differences. Use it below 120 buses.
 
-`stressed` draws small cases with random loads and ratings. It compares each cost and all prices with that SCOPF, and
-the dearest bus's price with a central difference of cold solves.
+`stressed` draws small cases with random loads and ratings. It compares the dearest bus's price with the differences of
+cold solves, and up to 24 buses the cost and all prices with that SCOPF. At a kink, the one-sided differences differ.
 
 The limit after an outage is rating C, or 1.2 times rating A in a case whose median branch has no higher one.
 """
@@ -47,6 +47,7 @@ SMALL_CASES = [
     for variant in ("", "__api")
 ]
 COST_TARGET, PRICE_TARGET = 1e-3, 0.02
+REFERENCE_BUS_LIMIT = 24  # Ipopt takes many minutes on some stressed cases of 30 buses.
 CONVERGED = SolverOptions(security=SecurityOptions(relative_gap=1e-7, final_pass_limit=30))
 
 
@@ -144,7 +145,8 @@ class Accuracy(NamedTuple):
     iteration_count: int
     cost_error: float  # Against Ipopt.
     price_error: float  # The largest one against Ipopt, over the largest price.
-    difference_error: float  # Of the dearest bus's price.
+    difference_error: float  # Of the dearest bus's price, against the central difference.
+    range_error: float  # Its distance from the range of the one-sided differences.
 
 
 def draw_stressed_case(seed: int, index: int) -> tuple[str, TransmissionNetwork, SecurityPolicy]:
@@ -167,13 +169,14 @@ def measure_accuracy(seed: int, index: int) -> Accuracy | None:
     except SolveError:
         return None
     cost_error = price_error = np.nan
-    with suppress(RuntimeError):
-        reference = solve_reference(network, policy, result.solution)
-        cost_error = total_cost / reference.total_cost - 1
-        price_error = np.nanmax(abs(price - reference.price_per_mwh)) / abs(reference.price_per_mwh).max()
-    difference_error = abs((higher - lower) / (2 * DIFFERENCE_MW * price[bus]) - 1)
-    iteration_count = result.statistics.master_iterations
-    return Accuracy(f"{index} {name}", total_cost, iteration_count, cost_error, price_error, difference_error)
+    if len(price) <= REFERENCE_BUS_LIMIT:
+        with suppress(RuntimeError):
+            reference = solve_reference(network, policy, result.solution)
+            cost_error = total_cost / reference.total_cost - 1
+            price_error = np.nanmax(abs(price - reference.price_per_mwh)) / abs(reference.price_per_mwh).max()
+    sides = np.diff([lower, total_cost, higher]) / (DIFFERENCE_MW * price[bus]) - 1
+    errors = cost_error, price_error, abs(sides.mean()), max(sides.min(), -sides.max(), 0.0)
+    return Accuracy(f"{index} {name}", total_cost, result.statistics.master_iterations, *errors)
 
 
 def print_accuracies(accuracies: Iterable[Accuracy]) -> None:
@@ -185,11 +188,12 @@ def print_accuracies(accuracies: Iterable[Accuracy]) -> None:
             f"{each.cost_error:+.3%}, prices {each.price_error:.1%}; against a difference {each.difference_error:.1%}",
             flush=True,
         )
-    iterations, cost, price, difference = np.array(rows).T
+    iterations, cost, price, difference, outside = np.array(rows).T
     print(
         f"{len(rows)} cases, {np.isnan(cost).sum()} without a reference; mean iterations {iterations.mean():.0f}; "
         f"{(cost > COST_TARGET).sum()} costs miss, by at most {np.nanmax(cost):.3%}; {(price > PRICE_TARGET).sum()} "
-        f"prices miss Ipopt's, and {(difference > PRICE_TARGET).sum()} the difference"
+        f"prices miss Ipopt's, {(difference > PRICE_TARGET).sum()} the central difference, and "
+        f"{(outside > PRICE_TARGET).sum()} the range of the one-sided ones"
     )
 
 

@@ -80,6 +80,8 @@ the mean cost fell by 0.07%, and the iterations rose from 46 to 102.
 
 ## Open
 
+[A later entry](fewer-security-passes.md) has the causes of the first and the last of these.
+
 - In 5 of those 35 cases the dearest bus's price differed from a central difference by over 2%, and in 3 the costs of neighbouring loads differed by over 0.1%, at most 2.7%. That one descends a curved valley by 0.01%
   per pass. Twice as many passes changed neither count. In `5_pjm__api` the prices differ from Ipopt's by up to 40%. The rows lack the curvature of the power flow after the outage; a quasi-Newton term was not tried.
 - Once the collapses rank before the cost, a solve that finds a dispatch without a collapse can cost three times as much as its neighbour that does not.

@@ -59,7 +59,7 @@ These runs have no look-ahead, so their target is a p50 of 5 s and a p99 of 20 s
 | | 16:55 | 7.5 | 4.1; 2.7 | 20 | 0 | 192 | 12 | 1,002,477 | 0 |
 
 The CPUs of the three runs waited 88, 29 and 1 s for their host, so their differences are not a gain. At seed 92101's peak, the secure day sheds about 600 MW, against 21-25 MW without
-security, reserves and interfaces. Which of the three causes it was not measured.
+security, reserves and interfaces. [A hard interface limit](../decisions/fewer-security-passes.md#the-600-mw) causes most of it.
 
 ## The generated grid
 

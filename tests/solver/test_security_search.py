@@ -15,6 +15,7 @@ from testbed.security import NetworkScreening, evaluate_security, solve_secured
 from tests.support.transmission_networks import create_network
 
 OPTIONS = SecurityOptions()
+LARGE_NETWORK = SolverOptions(security=SecurityOptions(exact_bus_limit=0))
 UNSETTLED = PassResult(100.0, np.zeros(2), False, 0.0, 0.01, has_binding_rows=True, has_binding_cuts=False)
 SETTLED = UNSETTLED._replace(is_settled=True)
 
@@ -86,12 +87,9 @@ def test_dispatch_retreats_from_collapses_that_the_reserve_does_not_prevent(monk
 
 def test_large_solve_keeps_the_voltages_at_an_outage_that_has_no_power_flow(monkeypatch):
     network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
-    options, screen_outages = (
-        SolverOptions(security=SecurityOptions(exact_bus_limit=0)),
-        NetworkScreening.screen_outages,
-    )
+    screen_outages = NetworkScreening.screen_outages
     plain_pu = solve_transmission(network).solution.voltage_pu
-    drop_pu = plain_pu - solve_secured(network, policy, options=options)[0].solution.voltage_pu
+    drop_pu = plain_pu - solve_secured(network, policy, options=LARGE_NETWORK)[0].solution.voltage_pu
     ends = np.column_stack([network.branches.from_index, network.branches.to_index])
     outage = drop_pu[ends].min(axis=1).argmax()
 
@@ -103,5 +101,20 @@ def test_large_solve_keeps_the_voltages_at_an_outage_that_has_no_power_flow(monk
         return replace(findings, outages=OutageTable.concatenate_rows([findings.outages, unsolved]))
 
     monkeypatch.setattr(NetworkScreening, "screen_outages", screen_with_collapse)
-    guarded_drop_pu = plain_pu - solve_secured(network, policy, options=options)[0].solution.voltage_pu
+    guarded_drop_pu = plain_pu - solve_secured(network, policy, options=LARGE_NETWORK)[0].solution.voltage_pu
     assert guarded_drop_pu[ends[outage]].max() < drop_pu[ends[outage]].min() / 3
+
+
+def test_plain_barrier_makes_the_collapses_of_the_plain_optimum_the_tolerated_ones(monkeypatch):
+    """The plain optimum has one collapse. The iterates before it, and every redispatch, have two."""
+    network, policy, screen_iterate = create_network(), SecurityPolicy(rating_scale=1.2), security.screen_iterate
+
+    def screen_with_collapses(iterate, *arguments, **keywords):
+        is_plain_optimum = not iterate.problem.security and iterate.barrier <= 1e-6
+        return screen_iterate(iterate, *arguments, **keywords)._replace(collapse_count=2 - is_plain_optimum)
+
+    monkeypatch.setattr(security, "screen_iterate", screen_with_collapses)
+    for plain_barrier, has_reserve in ((0.0, False), (1e-6, True)):
+        options = SolverOptions(security=replace(LARGE_NETWORK.security, plain_barrier=plain_barrier))
+        result = solve_secured(network, policy, options=options)[0]
+        assert result.solution.security_rows.has_reactive_reserve == has_reserve

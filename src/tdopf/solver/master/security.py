@@ -3,6 +3,7 @@
 See docs/reference/security.md.
 """
 
+import math
 from dataclasses import replace
 from itertools import count
 
@@ -66,7 +67,7 @@ class SecurityPasses:
         self._coarse_count = self._options.coarse_pass_limit
         self._reserve, self._correction_count = self._carried.reserve, 0
         self._stable_output: FloatArray | None = None  # P and Q at the last screening without further collapses.
-        self._retreat_count = 0
+        self._retreat_count, self._awaits_plain_optimum = 0, False
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
 
     def choose_largest_weight(self, problem: MasterProblem) -> float:
@@ -86,7 +87,12 @@ class SecurityPasses:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
         if not (self._coarse_count and _is_near_optimum(iterate)) or self._has_trusted_rows(iterate):
             return False
+        if self._awaits_plain_optimum and iterate.barrier > self._options.plain_barrier:
+            return False
         screening = screen_iterate(iterate, self._task, may_be_final=False)
+        self._awaits_plain_optimum = not self._awaits_plain_optimum and self._is_premature(iterate, screening)
+        if self._awaits_plain_optimum:
+            return False
         if not self._needs_revision(iterate, screening, self._options.unpriced_tolerance):
             self._coarse_count = 0
             if security := _correct_offsets(iterate, screening):
@@ -136,6 +142,16 @@ class SecurityPasses:
         """Carried rows were fitted at the last optimum, which is nearer to the next one than a running iterate is."""
         is_unscreened = bool(iterate.problem.security) and self._was_accurate is None
         return is_unscreened and self._carried.is_trusted and not has_only_exact_rows(iterate)
+
+    def _is_premature(self, iterate: CoupledIterate, screening: ScreenedIterate) -> bool:
+        """The first screening sets the tolerated collapses, of which a running iterate can have more than its optimum.
+
+        Devices would be rounded before that optimum, at prices without the rows.
+        """
+        if not self._options.plain_barrier:
+            return False
+        has_first_collapses = screening.collapse_count > 0 and math.isinf(self._reserve.tolerated_collapses)
+        return has_first_collapses and not (iterate.has_relaxed_devices() or has_only_exact_rows(iterate))
 
     def _fit_final_rows(self, iterate: CoupledIterate, screening: ScreenedIterate) -> OutageRows:
         """Return the rows of the next warm start. In a large network, it may converge before its first screening."""
