@@ -74,6 +74,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Screening every outage in SIMD lanes](decisions/fast-screening.md)
 - [Preventive N-1 rows in the master](decisions/security-rows.md)
 - [The release check of N-1 security](decisions/security-release-check.md)
+- [Fewer N-1 passes, and right prices](decisions/fewer-security-passes.md)
 - [From a forecast's advisory intervals to the published result](decisions/look-ahead-policy.md)
 - [The solver of a look-ahead plan](decisions/plan-solver.md)
 - [Crossing to the night's other minimum](decisions/plan-night-crossing.md)

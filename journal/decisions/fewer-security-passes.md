@@ -48,12 +48,16 @@ Two of the runs without them reached a timeout of 190 s before their last interv
 | Cold: seconds; iterations | 19.1-22.9; 74 | 18.0-20.5; 53 |
 | Mean cost with penalties, $/h | 943,000 | 943,600 |
 
+At the peak of seed 92101, three intervals took 74, 26 and 28 iterations instead of 71, 33 and 33, and cost −0.08%, +0.05% and +0.16%. Both cold results cost 1.2% more than at 451211c9;
+the cause is another change, and was not isolated.
+
 **The p50 misses its target of 5 s.** The feeders and the release check alone take 4.8 s. What is left in the master, from profiles on a loaded machine:
 
 | Route | Measured | Its largest gain |
 |---|---|---|
 | The Newton step | 53 ms per iteration: 3.0 factorizations of 7.4 ms, 4.9 solves of 3.5 ms, 4.5 ms for the voltages' compliance. Filling the border is 4.6 ms of it | 1.0 s, and 0.1 s from the border. Not changed |
 | The release check of the outages in SIMD lanes | 0.4 of the screening's 0.8 ms per outage | 0.2 s. Not built |
+| The workers' setup of a screening | 0.02-0.1 s of a worker's 0.3 s alone. With 32 at once, a screening takes 1.0 s | 0.1 s. Not changed |
 | Screening only the outages near a limit | 1-5% of them | 0.4 s. Rejected: the result must account for every outage |
 | Fitting the carried rows after the publication | 42 ms, and 49 ms for a new ordering | 0.1 s. Not built |
 
@@ -109,4 +113,7 @@ Not tried: a plain solve and its screening in every interval, which would add 15
 | Cuts form several false kinks in a row | 153,741, then 133,896, then 126,013 $/h | A descent that gains drops its cuts again |
 
 The earlier entry blamed the missing curvature. That was the clipped gradient, so no quasi-Newton term was built.
-@@SMALL@@
+
+On the 72 cases of the unused seed 93812, eight prices miss the central difference, against ten at 451211c9, and the mean iterations rose from 107 to 125. Seven of the eight are within 2% of the range of the one-sided
+differences, which a kink or another local optimum within 0.2 MW separates; one is 2.6% outside it, against two before. Ipopt had solved 28 of the 36 cases of up to 24 buses when it was stopped. **Their costs are within 0.02% of its,
+and the prices of 27 within 0.7%; one is 7.9% off.** It ends 0.002% above the optimum. Ipopt did not finish two stressed cases of 30 and two of 39 buses in five minutes, so those sizes have no reference.
