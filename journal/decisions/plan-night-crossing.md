@@ -11,7 +11,8 @@ Each figure is one closed loop of `real_day --local --feeders 200 --look-ahead 6
 | The same if it would be cheaper an hour later, by both solutions' prices and the load's trend | Seed 9504 crosses at 22:30, with prices down to -428. Seed 5312 hovers before the barrier for an hour, and three cases lose their plan |
 | Each case starts from the last one's dispatch, shifted | The two-bus night returns to the importing minimum, which is still the cheaper |
 | Its advisory intervals also stay within a quarter of a step of that route | Seeds 9504 and 5312 cross in five to six cases. Seed 5314 starts at 23:15, lags behind its route, and reaches prices of -87,000 |
-| **The trend is extrapolated for two hours, the route waits for the binding result, and relief is judged at one bus** | Seed 5314 can start at 22:25, where the plan's lowest price is -136 |
+| The trend is extrapolated for two hours, the route waits for the binding result, and relief is judged at one bus | Seeds 9504, 5311 and 5312 start at 22:15, 22:10 and 22:30. Seed 5314 returns after its start at 22:20, starts again at 23:15 and does not arrive. Seed 5313 accepts crossings whose plan sheds 950 MW |
+| **The first run fixes the searched interval at its target, only near intervals follow the route, and a crossing may not shed more than the first plan** | Seed 5314 starts at 22:20 and arrives by 22:45 |
 
 **Why it hovered.** Each island continued from its own last dispatch, so the binding one stayed at the foot of the barrier, which is a local minimum.
 
@@ -20,8 +21,11 @@ The wholly mirrored dispatch at the cold barrier finds it at both. A regional mi
 
 **Far intervals.** With four hours, the importing minimum became infeasible at the horizon's end, and plans took 89-250 iterations.
 An interval beyond the first hour is therefore moved to the other minimum by itself, without a crossing.
+During a crossing, the far intervals have no route and can return to the importing minimum. At seed 9504 they did at 22:35, and the next case
+took 239 iterations in five runs. No interval was lost.
 
 **False searches.** Congestion on `case10192_epigrids` started a search in every case of the peak, and one crossing took 60 s. The other minimum must now have
 milder prices, a failed run near the plan's dispatch proves nothing, and after two rejections only every third case searches.
 
-**The cost.** The rule crosses before the other minimum is cheaper, and also on a night that could have stayed. Nothing moves the dispatch back in the morning, other than the end of the barrier.
+**The cost.** The rule crosses before the other minimum is cheaper, and also on a night that could have stayed: at seed 5311 that cost 43,000 $, or 0.5% of the day.
+Nothing moves the dispatch back in the morning, other than the end of the barrier.

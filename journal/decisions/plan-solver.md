@@ -31,8 +31,9 @@ With bounds alone, as in the prototype, a price that only the ramping unit sets 
 So bounds gain nothing in cost. They stay, at least a fifth of a reach from the planned output, because without them the binding case of
 `test_crossing.py` converges to another minimum.
 
-With the final transfer and ramps scaled by 0.5, seed 5302 has regrets of 2.6e-7, 3.8e-9 and 1.2e-8 at 05:30, 07:00 and 17:30, against 1.5e-4, 2.5e-6 and 1.3e-6
-without a plan. Seed 5303 with four hours has 4.7e-9 at 06:00, against 1.2e-7. Ipopt found no reference for seed 5301 at 16:20, at any of three ramp scales.
+With the final transfer and ramps scaled by 0.5, seed 5302 has regrets of 2.6e-7, 3.8e-9, 1.2e-8 and 1.1e-8 at 05:30, 07:00, 17:30 and 21:00,
+against 1.5e-4, 2.5e-6, 1.3e-6 and 7.7e-7 without a plan. Seed 5303 with four hours has 4.7e-9, 8.6e-9 and 1.3e-8 at 06:00, 15:00 and 19:30,
+against 1.2e-7, 4.4e-5 and 6.6e-7. Ipopt found no reference for seed 5301 at 16:20, at any of three ramp scales.
 
 ## A battery's reserve
 

@@ -36,7 +36,7 @@ _SURPLUS_PRICE_RATIO = 2.0  # Of the reference price. A price of P or Q below mi
 _SMALLEST_GAIN = 1e-3  # Of an interval's cost.
 _ITERATION_LIMIT = 40  # Of each run of one interval.
 _TOLERANCES: dict[str, Any] = {"final_barrier_range": (1e-5, 1e-5), "primal_tolerance": 1e-3, "dual_tolerance": 1e-4}
-_LARGEST_STEP_COUNT = 12
+_LARGEST_STEP_COUNT, _CASES_PER_STEP = 12, 1.5
 _LARGEST_PRICE_RATIO = 0.8  # A distant minimum relieves a surplus only if the lowest price falls to this part.
 _LEVEL_GROWTH, _LARGEST_SKIPPED_COUNT = 1.5, 2
 
@@ -44,6 +44,7 @@ _LEVEL_GROWTH, _LARGEST_SKIPPED_COUNT = 1.5, 2
 class Target(NamedTuple):
     interval: int
     p_pu: FloatArray  # Per row of an island's formulation.
+    is_cheaper: bool = True
 
 
 class PlannedInterval(NamedTuple):
@@ -76,10 +77,12 @@ class CrossingState(NamedTuple):
         ].tobytes()
 
     def shift_route(self, horizon: Horizon, row_count: int) -> FloatArray | None:
-        """Return the route one step further, or None unless it is being crossed and has islands of ``row_count``."""
+        """Return the route with its near intervals one step further, if it is in use and has ``row_count`` rows."""
         if not self.crossing_count or self.route_pu.shape[1] != row_count:
             return None
-        return self.route_pu[np.minimum(np.arange(len(horizon.networks)) + 1, len(self.route_pu) - 1)]
+        index = np.arange(len(horizon.networks))
+        index += index < count_near_intervals(horizon.duration_hours) - 1
+        return self.route_pu[index.clip(max=len(self.route_pu) - 1)]
 
     def is_search_due(self, near_level: float) -> bool:
         return not self.skipped_count or near_level > _LEVEL_GROWTH * self.searched_level
@@ -126,7 +129,7 @@ def search_target(
     observe: Observer | None,
     path: SolvePath,
 ) -> Target | None:
-    """Return another minimum of ``interval`` alone, unless the one near ``planned`` stays cheaper.
+    """Return another minimum of ``interval`` alone, if it relieves the surplus of the one near ``planned``.
 
     The runs start from the mirrored dispatch, and cold.
     For a near interval, both costs are extrapolated by their prices along the horizon's trend of the load.
@@ -163,9 +166,9 @@ def search_target(
         return None
     if math.isinf(own_cost := find_minimum(options.local_search_barrier, planned.p_pu)):
         return target if planned.has_shortage else None
-    # This price has neither the ramps nor the N-1 rows.
-    is_relieved = iterate.master.y.flat[lowest] / iterate.cost_scale < tolerated_price
-    return target if is_relieved and cost + _SMALLEST_GAIN * abs(cost) < own_cost else None
+    if iterate.master.y.flat[lowest] / iterate.cost_scale >= tolerated_price:  # Without the ramps and the N-1 rows.
+        return None
+    return target._replace(is_cheaper=cost + _SMALLEST_GAIN * abs(cost) < own_cost)
 
 
 def count_steps(model: HorizonModel, first_pu: FloatArray, second_pu: FloatArray) -> int:
@@ -176,10 +179,9 @@ def count_steps(model: HorizonModel, first_pu: FloatArray, second_pu: FloatArray
     return min(math.ceil(steps.max(initial=0.0)), _LARGEST_STEP_COUNT)
 
 
-def has_crossed(model: HorizonModel, start_pu: FloatArray, end_pu: FloatArray, target: Target) -> bool:
-    """Return whether the generators with ramp limits have moved from ``start_pu`` most of the way to ``target``."""
-    rows = np.flatnonzero(np.isfinite(model.horizon.ramp_mw_per_hour))
-    return bool(abs(end_pu - target.p_pu)[rows].sum() < abs(end_pu - start_pu)[rows].sum())
+def count_cases(model: HorizonModel, origin_pu: FloatArray, target: Target) -> int:
+    """Return how many further cases a crossing takes. Each may stay behind the last one's route."""
+    return math.ceil(_CASES_PER_STEP * count_steps(model, origin_pu, target.p_pu)) + 1
 
 
 def limit_route(model: HorizonModel, route_pu: FloatArray) -> FloatArray:

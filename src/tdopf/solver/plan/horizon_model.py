@@ -32,14 +32,14 @@ _ROUTE_MARGIN_FRACTION = 0.25  # Of one step's ramp.
 
 
 class HorizonModel:
-    """With ``is_crossing``, no ramp is larger than that from the binding interval; see ``crossing.py``.
+    """``route_pu`` [interval, row of an island] has the first intervals of a crossing; see ``crossing.py``.
 
-    The advisory intervals' generators with ramp limits stay near ``route_pu`` [interval, row of an island], if given.
+    No ramp between those is larger than the binding interval's, and the advisory ones stay near it, unless it is NaN.
     """
 
-    def __init__(self, horizon: Horizon, *, is_crossing: bool = False, route_pu: FloatArray | None = None) -> None:
+    def __init__(self, horizon: Horizon, *, route_pu: FloatArray | None = None) -> None:
         self.horizon, self.feeders = horizon, ReducedFeeders(horizon)
-        self._is_crossing, self._route_pu = is_crossing, route_pu
+        self._route_pu = route_pu
         self.interval_count, self.base_mva = len(horizon.networks), horizon.networks[0].base_mva
         # A later shortage is the best reason to prepare, so a plan sheds load even if no result may.
         self.shortage = horizon.shortage or ShortagePolicy()
@@ -59,11 +59,12 @@ class HorizonModel:
         self.generator_count = self.own_count + len(self.added_feeder)
 
         tables = [self._replace_battery_ranges(index) for index in range(self.interval_count)]
+        ramp_hours = horizon.duration_hours.copy()
         if route_pu is not None:
+            ramp_hours[: len(route_pu) - 1] = ramp_hours[: len(route_pu) - 1].clip(max=ramp_hours[0])
             margin_mw = _ROUTE_MARGIN_FRACTION * horizon.duration_hours[0] * horizon.ramp_mw_per_hour
             for index, center_mw in enumerate(self.base_mva * route_pu[1:, : self.own_count], 1):
                 tables[index] = narrow_ranges(tables[index], center_mw, margin_mw)
-        ramp_hours = horizon.duration_hours.clip(max=horizon.duration_hours[0] if is_crossing else np.inf)
         tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, ramp_hours)
         self.batteries = resolve_energy_limits(
             self._limit_batteries(tables), horizon.duration_hours, horizon.required_mwh
@@ -77,7 +78,7 @@ class HorizonModel:
         return self.generator_count + (2 * len(lines.from_index) if lines else 0)
 
     def replace_horizon(self, horizon: Horizon) -> "HorizonModel":
-        return HorizonModel(horizon, is_crossing=self._is_crossing, route_pu=self._route_pu)
+        return HorizonModel(horizon, route_pu=self._route_pu)
 
     def build_problem(self, options: SolverOptions) -> MasterProblem:
         problem, durations = MasterProblem(join_networks(self.islands), options), self.horizon.duration_hours

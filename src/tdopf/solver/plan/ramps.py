@@ -46,7 +46,7 @@ def resolve_ramps(
 
 
 def narrow_ranges(generators: Generators, center_mw: FloatArray, margin_mw: FloatArray) -> Generators:
-    """Return ``generators`` within ``margin_mw`` of their outputs that are nearest to ``center_mw``."""
+    """Return ``generators`` within ``margin_mw`` of their outputs that are nearest to ``center_mw``, unless NaN."""
     lowest, highest = generators.p_min_mw, generators.p_max_mw
     center_mw = center_mw.clip(lowest, highest)
     return replace(

@@ -23,11 +23,13 @@ from tdopf.solver.master.warm_start import decode_warm_start, has_stored_shortag
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.schedule import sum_shed_load
 from tdopf.solver.plan.security import HorizonScreening
 from tdopf.solver.serial_pool import SerialPool
 from tdopf.solver.transmission.constraints.outages import OutageLimits
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem
+from tdopf.solver.transmission.report import build_solution
 
 _ITERATION_LIMIT = 120  # Of a run that is not the cold one.
 # Of a large plan's N-1 passes; see ``SecurityOptions``.
@@ -55,6 +57,11 @@ class Solution(NamedTuple):
     def get_dispatch(self) -> FloatArray:
         """Return P in per unit, [interval, row of an island's formulation]."""
         return self.model.split_rows(self.iterate.master.generation[:, 0])
+
+    def compute_unserved_power(self) -> FloatArray:
+        """Return the MW that each interval sheds."""
+        solution = build_solution(self.iterate.problem, self.iterate.master, np.empty(0), np.empty(0))
+        return sum_shed_load(solution, self.model.interval_count)
 
 
 class RunInputs(NamedTuple):

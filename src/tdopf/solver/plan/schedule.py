@@ -30,7 +30,7 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
         battery_stored_mwh=compute_stored_energy(model.horizon.batteries, battery_p_mw, durations),
         feeder_p_mw=model.compute_feeder_draws(p_mw).real,
         price_per_mwh=np.where(network.buses.in_service, solution.price_per_mwh, np.nan).reshape(count, -1),
-        unserved_mw=_sum_shed_load(solution, count),
+        unserved_mw=sum_shed_load(solution, count),
         cost=compute_cost(model, point),
         transfer=build_transfer(model, compute_opportunity_costs(model, point), generator_p_mw, battery_p_mw),
         iteration_count=path.iteration_count,
@@ -61,7 +61,7 @@ def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
     for axis, polynomial in enumerate((formulation.cost_polynomial, formulation.reactive_cost_polynomial)):
         costs += equations.evaluate_costs(polynomial, generation, axis)[0]
     totals: FloatArray = model.split_rows(costs).sum(axis=1)
-    totals += model.shortage.lost_load_price_per_mwh * _sum_shed_load(solution, count)
+    totals += model.shortage.lost_load_price_per_mwh * sum_shed_load(solution, count)
     if (reserves := network.reserves) and (reserve_mw := solution.reserve_mw) is not None:
         shortfall_mw = compute_shortfalls(reserves, reserve_mw, point.problem.options.primal_tolerance * model.base_mva)
         totals += (reserves.cost_per_mwh * reserve_mw).reshape(count, -1).sum(axis=1)
@@ -69,5 +69,5 @@ def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
     return float(model.horizon.duration_hours @ totals)
 
 
-def _sum_shed_load(solution: TransmissionSolution, count: int) -> FloatArray:
+def sum_shed_load(solution: TransmissionSolution, count: int) -> FloatArray:
     return np.zeros(count) if solution.shed_mva is None else solution.shed_mva.real.reshape(count, -1).sum(axis=1)

@@ -31,6 +31,7 @@ PLAN_OPTIONS = replace(
     direction_limit=3,
     restoration_limit=1,
 )
+_UNSERVED_TOLERANCE_MW = 0.01
 
 
 class _BudgetSpentError(SolveError):
@@ -126,8 +127,11 @@ class _PlanSolve:
             planned = PlannedInterval(dispatch[interval], prices[interval] / iterate.cost_scale, has_shortage)
             if not (target := self._search_target(model, interval, planned)):
                 continue
+            if not target.is_cheaper:  # It can be so in the next case.
+                self._state = CrossingState() if interval < self._near_count else self._state
+                continue
             if interval < self._near_count:
-                second = self._cross_to_target(Start.CROSSING, target, dispatch[0])
+                second = self._cross_to_target(Start.CROSSING, target, first)
             else:
                 second = self._switch_far_intervals(first, target)
             if second:
@@ -145,9 +149,13 @@ class _PlanSolve:
         if (route_pu := state.shift_route(self._horizon, model.row_count)) is None:
             return None
         self._state, route_pu = CrossingState(), crossing.limit_route(model, route_pu)  # A result may have lagged.
-        model = HorizonModel(self._horizon, is_crossing=True, route_pu=route_pu)
-        if solution := self._execute_run(Start.SHIFTED, model, route_pu):
-            self._state = CrossingState(state.crossing_count - 1, route_pu=solution.get_dispatch())
+        model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count])
+        if not (solution := self._execute_run(Start.SHIFTED, model, route_pu)):
+            return None
+        if solution.compute_unserved_power()[0] > _UNSERVED_TOLERANCE_MW:  # The next step has become infeasible.
+            self._path.record_stage("plan_comparison", Outcome.REJECTED)
+            return None
+        self._state = CrossingState(state.crossing_count - 1, route_pu=solution.get_dispatch())
         return solution
 
     def _recover_from_failures(self, model: HorizonModel) -> Solution | None:
@@ -162,17 +170,22 @@ class _PlanSolve:
         path.record_stage("plan_search", Outcome.CONVERGED if target else Outcome.REJECTED)
         return target
 
-    def _cross_to_target(self, start: Start, target: Target, origin_pu: FloatArray | None) -> Solution | None:
-        """Return None if the run fails, or returns to the minimum of the binding dispatch ``origin_pu``."""
-        model = HorizonModel(self._horizon, is_crossing=True)
+    def _cross_to_target(self, start: Start, target: Target, first: Solution | None) -> Solution | None:
+        """Return None if the run fails, or if the dispatches on the way shed more load than ``first``."""
+        model = HorizonModel(self._horizon)
         start_pu = crossing.limit_route(model, np.tile(target.p_pu, (model.interval_count, 1)))
+        route_pu = np.where(np.arange(model.interval_count)[:, None] < target.interval, np.nan, start_pu)
+        model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count])
         if not (solution := self._execute_run(start, model, start_pu)):
             return None
-        dispatch = solution.get_dispatch()
-        if origin_pu is not None and not crossing.has_crossed(model, origin_pu, dispatch[target.interval], target):
+        if (
+            first
+            and (solution.compute_unserved_power() - first.compute_unserved_power()).sum() > _UNSERVED_TOLERANCE_MW
+        ):
             self._path.record_stage("plan_comparison", Outcome.REJECTED)
             return None
-        self._state = CrossingState(crossing.count_steps(model, dispatch[0], target.p_pu) + 1, route_pu=dispatch)
+        dispatch = solution.get_dispatch()
+        self._state = CrossingState(crossing.count_cases(model, dispatch[0], target), route_pu=dispatch)
         return solution
 
     def _switch_far_intervals(self, first: Solution, target: Target) -> Solution | None:
