@@ -28,7 +28,7 @@ state, but would double the feeders' time.
 ## The as-found day in closed loop
 
 `real_day --local --as-found --feeders 200 --look-ahead 60`, with forecast errors, against the same without a plan. Every forecast was published, with its plan.
-At 200 feeders the day has no shortage, so the last rows raise the load with `--load-floor 0.3`. Cost is `objective`, without penalties.
+At 200 feeders the day has no shortage, so the rows with the floor raise the load with `--load-floor 0.3`. Cost is `objective`, without penalties.
 
 | Case, seed, hours | Shed MWh: without; with | Cost without, $ | Change, $ | Stored MWh at 19:00 |
 |---|---|---|---|---|
@@ -36,10 +36,13 @@ At 200 feeders the day has no shortage, so the last rows raise the load with `--
 | `case10192_epigrids`, 6122, 17.5-20.5 | 0; 0 | 3,202,428 | **+277** | 189; 194 |
 | The same with the floor | 23.6; 19.7 | 3,525,208 | -29 | 84; 176 |
 | Seed 6123 with the floor | 23.9; **24.7** | 3,482,824 | -703 | 82; 87 |
+| The same with `--forecast-error 0` | 23.9; 21.7 | 3,482,824 | +3,250 | 82; 161 |
+| Seed 6125 with the floor | 0; 0 | 3,378,315 | -548 | 129; 167 |
 
-**The target of less shedding and no more cost holds in two of the four.** The first row's saving is no arbitrage: the cold start with a plan found a minimum that
-was 11,000 $/h cheaper, and ramp limits kept both runs in theirs. Seed 6122 was used to find the next fault, so only 6123 is unseen.
-Its advisory intervals had 2-4% too little load and up to 10% too much wind from 18:30 on.
+**The target of less shedding and no more cost is missed in two of the five with forecast errors.** The first row's saving is no arbitrage: the cold start with a plan found a minimum that
+was 11,000 $/h cheaper, and ramp limits kept both runs in theirs. Seed 6122 was used to find the next fault; 6123 and 6125 are unseen.
+The advisory intervals of 6123 had 2-4% too little load and up to 10% too much wind from 18:30 on. With exact ones it saved 22,139 $ of penalties.
+Only evenings were run, and the rows are of successive commits, since the plan's solver was still changing.
 
 ### Ranges imposed the plan's errors
 
