@@ -10,6 +10,7 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver
 from tdopf.local.verify import verify_result
 from tdopf.model.errors import InputError
+from tdopf.solver.interface import InfeasibleError
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
 
 approx = partial(pytest.approx, abs=2e-3)
@@ -63,6 +64,13 @@ def test_award_is_limited_to_the_energy(tmp_path, stored_kwh, expected_mw):
     reserves = "mpc.reserves.zones = [0 1 1]; mpc.reserves.req = 30; mpc.reserves.cost = [5; 1];"
     files = solve_rows(read_two_bus_grid(tmp_path, FIELDS + reserves, TABLES), f"{OFFERS}gen.3,0,99,{stored_kwh},,")
     assert read_column(files, "reserves", "reserve_mw") == approx([0, 30 - expected_mw, expected_mw])
+
+
+@pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="an award assumes an interval at the highest output")
+def test_idle_battery_holds_all_of_its_energy_as_reserve(tmp_path):
+    reserves = "mpc.reserves.zones = [0 0 1]; mpc.reserves.req = 17; mpc.reserves.cost = 1;"
+    files = solve_rows(read_two_bus_grid(tmp_path, FIELDS + reserves, TABLES), f"{OFFERS}gen.3,0,99,11000,,")
+    assert read_column(files, "reserves", "reserve_mw")[2] == approx(17)
 
 
 def test_release_check_refuses_other_energy(tmp_path):
