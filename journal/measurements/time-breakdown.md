@@ -89,7 +89,8 @@ solve itself alternates between two positions of a capacitor, 17% apart. Ckt7 re
 | The cores' wait for their host, s | 71, 10, 1 | 200, 1, 3 |
 
 START's gain exceeds the range of the runs; the latency's ranges overlap. The later commit also had the next table's first change, which affects only the rounding.
-Its objective was higher by 0 to 1.4e-4. That omits the cost of the feeders' excesses, which no summary states. Two chains of 17 intervals with 150 feeders differed by -1.6e-4 and +1.3e-4, so the costs are equal only within that.
+Its objective was higher by 0 to 1.4e-4. That omits the cost of the feeders' excesses, which no summary states. With that cost, in 55 pairs of warm solves from the same state on three grids of 150 feeders, the total
+was 1.0e-4 lower on average, and from 9.8e-4 lower to 2.4e-4 higher. In one morning hour it was higher in all 11. **The costs are therefore close, but not equal.**
 
 | Tried or examined | Result |
 |---|---|
@@ -101,7 +102,83 @@ Its objective was higher by 0 to 1.4e-4. That omits the cost of the feeders' exc
 **Why rounds take twice as long as in one process.** A core has 0.6 of its arithmetic rate while all 32 are busy, and the slowest worker takes 1.35 times the mean. That explains the factor.
 
 **Why the generated grid was 3-10% slower than 7f6e97a7.** In one process, on 200 feeders and 12 warm forecasts, 451211c9 needs 2% more factorizations, and one pair of runs gave 2% more CPU time:
-4.28 against 4.20 ms per feeder, nearly all of it in prices and the release check. Repeats differ by 8%, so the rest was not found.
+4.28 against 4.20 ms per feeder. A second pair gave 5% less, so no cause beyond the factorizations was found.
+
+## The tables after that: 0ba49240
+
+Seed 5311, from 16:30, one run each, on a machine like the first, whose cores waited for their host for less than 0.5% of their time. The commit also has look-ahead, and other changes to the master.
+Six or seven warm forecasts give no p99.
+
+| Workload | Cold, s | Warm p50; maximum, s | Target p50 | Limit: feeders + master + screening, s | Mean over the limit |
+|---|---|---|---|---|---|
+| As found | 11.4 | 3.65; 6.38 | 2 | 0.58 + 0.16 = 0.73 | 5.5 |
+| With N-1 and reserves | 18.0 | 7.27; 13.7 | 5 | 1.22 + 0.31 + 0.23 = 1.76 | 5.5 |
+| The secure day, with an hour of look-ahead | 54.4 | 20.7; 35.6 | 10 | 0.95 + 0.21 + 0.51 = 1.67, without the plan | 13 |
+
+**As found.** START fell from 21.8 to 10.1 core-seconds. Much of the latency's fall from 5.06 s is the quieter host.
+
+|Phase|Rounds|50%|90%|Last|States, %|Why last, ms|Request, ms|Core-s|
+|-|-|-|-|-|-|-|-|-|
+|ingest||||0.08|0 0 0 4 0 96|||0.0|
+|load||||0.03|0 0 0 0 0 100|||0.0|
+|master||||0.55|3 0 1 0 0 96|||0.5|
+|start|1.0|0.32|0.39|0.45|81 2 1 0 16 0|43 92 -3 -2|324; 477|10.1|
+|steps|17.0|1.28|1.48|1.67|77 2 3 0 17 0|72 127 166 34|70; 134|36.7|
+|rounding|1.0|0.43|0.53|0.60|80 1 0 0 18 0|71 104 -10 0|416; 803|13.7|
+|assemble||||0.02|0 0 0 0 0 100|||0.0|
+|verify|1.0|0.38|0.44|0.49|73 9 5 0 14 0|-39 0 129 16|376; 497|10.3|
+|store|1.0|0.10|0.12|0.12|1 0 0 90 0 9|0 0 0 28|51; 123|0.0|
+|publish||||0.05|4 0 0 24 0 72|||0.1|
+|all|21.0|3.22|3.67|4.05|60 3 2 3 13 19|147 323 282 76|72; 518|71.3|
+
+**With N-1 and reserves:**
+
+|Phase|Rounds|50%|90%|Last|States, %|Why last, ms|Request, ms|Core-s|
+|-|-|-|-|-|-|-|-|-|
+|ingest||||0.07|0 0 0 4 0 96|||0.0|
+|load||||0.03|0 0 0 0 0 100|||0.0|
+|master||||1.40|2 0 0 0 0 97|||1.0|
+|start|1.0|0.32|0.38|0.46|79 2 1 0 18 0|80 53 12 -1|316; 500|9.8|
+|steps|33.2|2.79|3.30|3.87|76 2 2 0 20 0|226 652 168 41|78; 157|80.9|
+|screening|1.7|1.41|1.56|1.60|83 2 1 0 14 0|179 19 0 -2|385; 772|41.6|
+|other rounds|0.7|0.04|0.05|0.05|77 3 4 0 16 0|-4 0 8 3|62; 75|1.2|
+|rounding|1.3|1.27|1.45|1.54|83 1 0 0 16 0|205 70 -1 0|954; 1504|38.7|
+|assemble||||0.03|0 0 0 0 0 100|||0.0|
+|verify|1.0|0.38|0.44|0.51|73 8 5 0 15 0|-5 1 128 2|379; 524|10.3|
+|store|1.0|0.06|0.08|0.09|1 0 3 79 3 14|0 0 0 28|27; 84|0.0|
+|publish||||0.05|6 0 0 9 0 84|||0.1|
+|all|39.8|7.83|8.84|9.69|64 2 2 1 14 17|682 795 315 72|81; 1035|183.5|
+
+**The secure day.** Every forecast was published with its plan. `reduce` prepares each feeder's totals for the plan, and `screening` includes the plan's passes.
+
+|Phase|Rounds|50%|90%|Last|States, %|Why last, ms|Request, ms|Core-s|
+|-|-|-|-|-|-|-|-|-|
+|ingest||||0.16|0 0 0 2 0 98|||0.0|
+|load||||0.02|0 0 0 0 0 100|||0.0|
+|plan||||10.73|0 0 0 0 0 100|||0.1|
+|reduce|1.0|1.36|1.59|1.71|83 2 1 0 15 0|324 32 -12 0|1369; 1752|42.3|
+|screening|4.0|2.67|2.97|3.29|79 2 2 0 17 0|476 46 55 40|334; 752|75.5|
+|master||||1.09|3 0 1 0 0 95|||1.2|
+|start|1.0|0.32|0.40|0.47|77 2 1 0 20 0|18 113 9 3|324; 514|10.0|
+|steps|22.7|1.90|2.27|2.69|75 2 3 0 20 0|207 401 137 41|78; 165|55.1|
+|other rounds|0.5|0.03|0.04|0.04|73 4 4 0 20 0|-1 0 9 0|60; 80|0.8|
+|rounding|1.0|0.99|1.17|1.28|81 1 0 0 18 0|249 33 4 1|998; 1426|30.3|
+|assemble||||0.03|0 0 0 0 0 100|||0.0|
+|verify|1.0|0.39|0.46|0.52|71 9 4 0 15 0|-33 0 154 5|387; 545|10.5|
+|store|1.0|0.09|0.09|0.10|1 0 17 53 4 25|0 0 0 16|42; 85|0.0|
+|publish||||0.14|2 0 0 2 0 96|||0.1|
+|all|32.2|19.94|21.16|22.26|33 1 1 0 7 57|1241 625 354 105|86; 1463|225.9|
+
+## What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| The plan runs on the coordinator alone | 10.7 of the secure day's 22.3 s, with every worker idle. A warm plan took 17-36 iterations, and two rejected searches 26 and 30 more | Fewer iterations, or its intervals on the workers |
+| The workers' CPU time | As found, 71 core-seconds need 2.2 s with perfect balance and no serial work. Steps and rounding take 2.7 times the limit of their factorizations | Fewer rounds. No single kernel or Python function has more than a tenth |
+| Rounding with N-1 rows | 30 core-seconds per round, against 14 without them. The cause was not found | |
+| `reduce` and the screenings | 42 and 76 core-seconds. A screening of all 17,725 outages takes 24, or 1.4 ms per outage | |
+| The tail | From the median worker to the last, 0.8 s as found and 1.9 s with N-1. Two fifths of it is one feeder that needs more steps than usual, which no placement foresees | Handing a feeder to an idle worker, which needs its state and not only its model |
+| Serial phases | The master, ingest, storage and publication take 0.85 s as found | Assembling the master's own terms during a round |
 
 ## Several machines
 
@@ -110,7 +187,7 @@ One machine cannot answer this: **where does the secure day's time go across rea
 **No, not as measured: the slowest forecast took 17.8 s on 128 cores and 13.1 s on 32.** The comparison is too disturbed to give a ratio. Perfect scaling of
 the parallel phases, 5.7 of 7.6 s, would give 0.43. With look-ahead, three quarters of the time was the serial plan, so no count of cores could give 0.6.
 
-96fd74dd's sources, seed 5313, 16:30 to 17:05, with N-1 and reserves, seven warm forecasts, one run each. The 16 virtual machines have 8 AMD EPYC cores each, and a round trip of at least 2 ms. Their traffic
+The solver of abb833f8 or shortly after, before a late plan was finished in the background. Seed 5313, 16:30 to 17:05, with N-1 and reserves, seven warm forecasts, one run each. The 16 virtual machines have 8 AMD EPYC cores each, and a round trip of at least 2 ms. Their traffic
 passes through a tunnel on their own cores, and their speeds can differ twofold. All had workers. The cluster was then reduced to four machines with workers, and two more with only replicas, and solved the same tables.
 
 - The first run's leader was on a machine whose cores waited 1,084 s for their host in all, against 135-333 s on five others. The second run had another leader.
