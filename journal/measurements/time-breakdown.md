@@ -90,7 +90,7 @@ solve itself alternates between two positions of a capacitor, 17% apart. Ckt7 re
 
 START's gain exceeds the range of the runs; the latency's ranges overlap. The later commit also had the next table's first change, which affects only the rounding.
 Its objective was higher by 0 to 1.4e-4. That omits the cost of the feeders' excesses, which no summary states. With that cost, in 55 pairs of warm solves from the same state on three grids of 150 feeders, the total
-was 1.0e-4 lower on average, and from 9.8e-4 lower to 2.4e-4 higher. In one morning hour it was higher in all 11. **The costs are therefore close, but not equal.**
+was 0.9e-4 lower on average, and from 9.8e-4 lower to 2.4e-4 higher. In one morning hour it was higher in all 11. **The costs are therefore close, but not equal.**
 
 | Tried or examined | Result |
 |---|---|
@@ -168,6 +168,9 @@ Six or seven warm forecasts give no p99.
 |store|1.0|0.09|0.09|0.10|1 0 17 53 4 25|0 0 0 16|42; 85|0.0|
 |publish||||0.14|2 0 0 2 0 96|||0.1|
 |all|32.2|19.94|21.16|22.26|33 1 1 0 7 57|1241 625 354 105|86; 1463|225.9|
+
+The same forecasts at 13af1f80, after further changes to the plan, in one run whose cores waited 789 s for their host: cold 56.6 s, p50 19.3 s, at most 27.2 s, all with their plans.
+The mean of 21.8 s has 9.1 of the plan, 3.5 of screenings, 3.1 of steps and 1.8 of `reduce`. A warm plan took 13-30 iterations.
 
 ## What stands in the way
 
