@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 _BRIDGE = "bridge"
-_SUBNET = "10.77.0"
+_SUBNET = "10.42.0"
 _UNUSED_MAC_ADDRESS = "02:00:00:00:00:01"
 _CLONE_NEWNET = 0x40000000
 

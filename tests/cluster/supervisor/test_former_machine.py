@@ -43,7 +43,7 @@ def cluster(tmp_path):
         for index, (name, mac_address) in enumerate(MAC_ADDRESSES.items()):
             network.run_ip(name, f"link set eth0 address {mac_address}")
             network.run_ip(name, "address flush dev eth0")
-            network.run_ip(name, f"address add 10.77.0.{100 + index}/24 dev eth0")
+            network.run_ip(name, f"address add 10.42.0.{100 + index}/24 dev eth0")
             network.run_ip(name, f"address add {network.addresses['c']}/32 dev lo")
         route_address(network, "c")
         with start_deployment(tmp_path, "abc", 0, INFRASTRUCTURE_ROLES, network=network) as deployment:

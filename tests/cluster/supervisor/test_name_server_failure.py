@@ -28,7 +28,7 @@ class NameHandler(socketserver.DatagramRequestHandler):
         question = query[12 : query.index(0, 12) + 5]
         match, answer = re.search(rb"host-([a-c])", question), b""
         if match and question[-3] == 1:  # The query type is A.
-            answer = b"\xc0\x0c\0\1\0\1\0\0\0\5\0\4" + socket.inet_aton(f"10.77.0.{b'abc'.index(match[1]) + 1}")
+            answer = b"\xc0\x0c\0\1\0\1\0\0\0\5\0\4" + socket.inet_aton(f"10.42.0.{b'abc'.index(match[1]) + 1}")
         self.wfile.write(query[:2] + b"\x85\x80\0\1\0" + bytes([bool(answer), 0, 0, 0, 0]) + question + answer)
 
 
@@ -44,17 +44,17 @@ def run_name_server(address):
 
 def list_stopped_pids(tmp_path, check_cluster=lambda _: None):
     """Run in a thread of its own, which enters a new mount namespace."""
-    (path := tmp_path / "resolv.conf").write_text("nameserver 10.77.0.253\nnameserver 10.77.0.254\n")
+    (path := tmp_path / "resolv.conf").write_text("nameserver 10.42.0.253\nnameserver 10.42.0.254\n")
     with create_network("abc") as network:
         if ctypes.CDLL(None).unshare(CLONE_NEWNS):
             raise OSError("unshare(CLONE_NEWNS) failed")
         subprocess.run(["mount", "--make-rslave", "/"], check=True)
         subprocess.run(["mount", "--bind", path, "/etc/resolv.conf"], check=True)
-        network.run_ip("bridge", "address add 10.77.0.253/24 dev br0")
+        network.run_ip("bridge", "address add 10.42.0.253/24 dev br0")
         network.addresses = {name: f"host-{name}.test" for name in "abc"}
         with (
-            run_name_server("10.77.0.253") as first_server,
-            run_name_server("10.77.0.254"),
+            run_name_server("10.42.0.253") as first_server,
+            run_name_server("10.42.0.254"),
             start_deployment(tmp_path, "abc", 0, ["etcd", "storage"], network=network) as cluster,
         ):
             pids = {cluster.get_pid(f"etcd-{index}") for index in range(3)}
@@ -77,7 +77,7 @@ def test_storage_node_restarts_without_the_first_name_server(tmp_path, monkeypat
         os.kill(cluster.storage_pid, 9)
         time.sleep(15)
         with socket.socket() as connection:
-            assert connection.connect_ex(("10.77.0.3", cluster.config.get_node("storage-2").port)) == 0
+            assert connection.connect_ex(("10.42.0.3", cluster.config.get_node("storage-2").port)) == 0
 
     monkeypatch.setenv("RES_OPTIONS", f"timeout:{lookup_seconds}")
     with ThreadPoolExecutor(1) as executor:
