@@ -29,3 +29,7 @@ milder prices, a failed run near the plan's dispatch proves nothing, and after t
 
 **The cost.** The rule crosses before the other minimum is cheaper, and also on a night that could have stayed: at seed 5311 that cost 43,000 $, or 0.5% of the day.
 Nothing moves the dispatch back in the morning, other than the end of the barrier.
+
+**Whole days**, entered at 21:00. With the last variant but one, seeds 9504, 5311 and 5315 solve 288 of 288 intervals, each with its plan and without shedding.
+Seed 5312 was stopped near 23:10 of its second evening, when a crossing from 22:20 had not arrived and binding prices had reached -9,300 $/MWh.
+The last variant has only seeds 5313 and 5314, from 21:00 until the next afternoon, where no interval or plan is lost and nothing is shed.
