@@ -33,3 +33,9 @@ Nothing moves the dispatch back in the morning, other than the end of the barrie
 **Whole days**, entered at 21:00. With the last variant but one, seeds 9504, 5311 and 5315 solve 288 of 288 intervals, each with its plan and without shedding.
 Seed 5312 was stopped near 23:10 of its second evening, when a crossing from 22:20 had not arrived and binding prices had reached -9,300 $/MWh.
 The last variant has only seeds 5313 and 5314, from 21:00 until the next afternoon, where no interval or plan is lost and nothing is shed.
+
+## Open
+
+At cad0056e, `real_day --local --feeders 200 --look-ahead 60 --lead-in 3` passed the night with every plan at seeds 9504 and 93402-93405, **but not at 93401.**
+There the searches found the other minimum, the crossings of 03:35 and 03:45 failed after 109 and 90 iterations, and 03:50 was `infeasible` within the ramp limits,
+by a surplus of 0.16 MW. The cause of the late start is not traced, and no small input reproduces it, so it has no expected failure.
