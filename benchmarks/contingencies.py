@@ -21,6 +21,7 @@ from benchmarks.measurement import print_report, sum_cpu_seconds
 from tdopf.client import Client
 from tdopf.formats.matpower.reader import parse_matpower, read_matpower
 from tdopf.formats.result.decoding import decode_transmission_tables
+from tdopf.lanes import allocate_lanes, load_lanes, store_lanes
 from tdopf.model.contingency import OperatingPoint, get_outage, list_outage_indices
 from tdopf.model.result import build_transmission_solution
 from tdopf.model.result_tables import SOLUTION_TABLES
@@ -29,7 +30,6 @@ from tdopf.results.screening import PointScreener, load_checked_screening_kernel
 from tdopf.solver.contingency.fallback import FallbackSolver
 from tdopf.solver.contingency.graph import analyze_network
 from tdopf.solver.contingency.lane_solver import LaneSolver
-from tdopf.solver.contingency.lanes import allocate_lanes, load_lanes, store_lanes
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.contingency.sources import list_sources
 from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS

@@ -12,7 +12,7 @@ from typing import Any
 from numba import njit
 from numba.core.caching import FunctionCache
 
-_IMPORT_PATTERN = re.compile(r"^from (tdopf\.solver[\w.]+) import", re.MULTILINE)
+_IMPORT_PATTERN = re.compile(r"^from (tdopf\.(?:solver|verification|lanes)[\w.]*) import", re.MULTILINE)
 
 
 @cache

@@ -12,14 +12,14 @@ PACKAGE_DIRECTORY = Path(tdopf.__file__).parent
 INVARIANT_CONSTANTS = {"GROUND", "NOT_FOUND"}
 
 
-def list_untracked_globals(source, is_solver):
+def list_untracked_globals(source):
     """Return the names that kernels in ``source`` take from a module whose changes do not invalidate their cache."""
     statements = ast.parse(source).body
     untracked = {
         alias.asname or alias.name
         for statement in statements
         if isinstance(statement, ast.ImportFrom) and statement.module.startswith("tdopf")
-        if not (is_solver and is_solver_module(statement.module))
+        if not is_tracked_module(statement.module)
         for alias in statement.names
     }
     kernels = [
@@ -33,25 +33,24 @@ def list_untracked_globals(source, is_solver):
     return sorted((used & untracked) - INVARIANT_CONSTANTS)
 
 
-def is_solver_module(name):
-    """``kernel_cache.py`` tracks names imported from a solver module, but not modules imported from a package."""
-    return name.startswith("tdopf.solver.") and not PACKAGE_DIRECTORY.joinpath(*name.split(".")[1:]).is_dir()
+def is_tracked_module(name):
+    """``kernel_cache.py`` tracks names imported from these modules, but not modules imported from a package."""
+    is_tracked = name.startswith(("tdopf.solver.", "tdopf.verification.")) or name == "tdopf.lanes"
+    return is_tracked and not PACKAGE_DIRECTORY.joinpath(*name.split(".")[1:]).is_dir()
 
 
 def test_no_kernel_uses_code_that_its_cache_does_not_track():
     untracked = {
-        path: names
-        for path in PACKAGE_DIRECTORY.rglob("*.py")
-        if (names := list_untracked_globals(path.read_text(), path.is_relative_to(PACKAGE_DIRECTORY / "solver")))
+        path: names for path in PACKAGE_DIRECTORY.rglob("*.py") if (names := list_untracked_globals(path.read_text()))
     }
     assert untracked == {}
 
 
 def test_untracked_imports_are_detected():
     kernel = "\n@compile_kernel\ndef run(): return imported"
-    assert list_untracked_globals("from tdopf.solver.linalg.blocks import imported" + kernel, True) == []
-    assert list_untracked_globals("from tdopf.solver.feeder import imported" + kernel, True) == ["imported"]
-    assert list_untracked_globals("from tdopf.model.name_hashing import imported" + kernel, False) == ["imported"]
+    assert list_untracked_globals("from tdopf.solver.linalg.blocks import imported" + kernel) == []
+    assert list_untracked_globals("from tdopf.solver.feeder import imported" + kernel) == ["imported"]
+    assert list_untracked_globals("from tdopf.model.name_hashing import imported" + kernel) == ["imported"]
 
 
 def test_new_index_never_names_the_code_of_an_earlier_source(tmp_path):

@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import DTypeLike
 from scipy import sparse
 
+from tdopf.lanes import LANE_COUNT, allocate_lanes, convert_lanes, load_lanes, store_lanes
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.solver.contingency.lanes import LANE_COUNT, allocate_lanes, convert_lanes, load_lanes, store_lanes
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.transmission.formulation import UnsignedArray
 

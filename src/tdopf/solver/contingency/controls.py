@@ -8,9 +8,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tdopf.lanes import LANE_COUNT, compare_greater, load_lanes, store_lanes
 from tdopf.solver.contingency.dense_lu import append_border, solve_dense_system
 from tdopf.solver.contingency.lane_state import CONVERGED, FAILED, RUNNING, STARTING, LaneCases, LaneControls, LaneState
-from tdopf.solver.contingency.lanes import LANE_COUNT, compare_greater, load_lanes, store_lanes
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 
 _STEP_LIMIT = 40

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tdopf.solver.contingency.lanes import LANE_COUNT, allocate_lanes, load_lanes, store_lanes
+from tdopf.lanes import LANE_COUNT, allocate_lanes, load_lanes, store_lanes
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 
 SingleArray = NDArray[np.float32]

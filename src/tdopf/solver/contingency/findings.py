@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tdopf.lanes import LANE_COUNT, compare_greater, convert_lanes, load_lanes
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.branch_ratings import get_current_limits
 from tdopf.model.contingency import OperatingPoint
@@ -20,7 +21,6 @@ from tdopf.model.screening import (
 from tdopf.solver.contingency.cases import Cases
 from tdopf.solver.contingency.island import Island, IslandNetwork
 from tdopf.solver.contingency.lane_solver import FinishedLanes
-from tdopf.solver.contingency.lanes import LANE_COUNT, compare_greater, convert_lanes, load_lanes
 from tdopf.solver.contingency.sweep import add_product, compute_lane_power
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, keep_loop_rolled
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
+from tdopf.lanes import LANE_COUNT, convert_lanes, load_lanes, store_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray, expand_counts
 from tdopf.solver.contingency.block_lu import LaneFactors, build_lane_factors, solve_sparse_columns
 from tdopf.solver.contingency.cases import Cases
@@ -30,7 +31,6 @@ from tdopf.solver.contingency.lane_state import (
     LaneState,
     allocate_lane_state,
 )
-from tdopf.solver.contingency.lanes import LANE_COUNT, convert_lanes, load_lanes, store_lanes
 from tdopf.solver.contingency.sites import (
     SiteTable,
     build_site_table,

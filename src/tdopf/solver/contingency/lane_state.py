@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tdopf.lanes import LANE_COUNT, allocate_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray
 from tdopf.solver.contingency.dense_lu import DenseFactors, SingleArray, allocate_dense_factors
 from tdopf.solver.contingency.island import Island
-from tdopf.solver.contingency.lanes import LANE_COUNT, allocate_lanes
 from tdopf.solver.transmission.formulation import UnsignedArray
 
 IDLE, STARTING, RUNNING, CONVERGED, FAILED = range(5)

@@ -7,6 +7,7 @@ from functools import cached_property
 
 import numpy as np
 
+from tdopf.lanes import allocate_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.minimal import build_minimal_network
@@ -26,7 +27,6 @@ from tdopf.solver.contingency.findings import FindingsCollector
 from tdopf.solver.contingency.gradients import Gradients, compute_gradients
 from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.lane_solver import FinishedLanes, LaneSolver
-from tdopf.solver.contingency.lanes import allocate_lanes
 from tdopf.solver.contingency.states import StateAssembler
 from tdopf.solver.options import ContingencyOptions, choose_contingency_options
 from tdopf.solver.transmission.formulation import build_formulation

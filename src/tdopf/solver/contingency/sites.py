@@ -4,10 +4,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tdopf.lanes import LANE_COUNT, convert_lanes, load_lanes, replace_lanes, store_lanes
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.lane_state import IDLE, LaneCases, LaneVectors
-from tdopf.solver.contingency.lanes import LANE_COUNT, convert_lanes, load_lanes, replace_lanes, store_lanes
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 
 

@@ -4,13 +4,13 @@ from collections import Counter
 
 import numpy as np
 
+from tdopf.lanes import LANE_COUNT
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.screening import OutageStates, StateConsumer
 from tdopf.solver.contingency.cases import Cases
 from tdopf.solver.contingency.graph import NetworkGraph
 from tdopf.solver.contingency.lane_solver import FinishedLanes
-from tdopf.solver.contingency.lanes import LANE_COUNT
 from tdopf.solver.linalg.compilation import compile_in_place, keep_loop_rolled
 
 BATCH_SIZE = LANE_COUNT

@@ -9,6 +9,15 @@ from typing import Any
 
 import numpy as np
 
+from tdopf.lanes import (
+    LANE_COUNT,
+    compute_square_root,
+    convert_lanes,
+    load_lanes,
+    replace_lanes,
+    store_lanes,
+    update_max_norm,
+)
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.contingency.block_lu import (
     LaneFactors,
@@ -21,15 +30,6 @@ from tdopf.solver.contingency.block_lu import (
 )
 from tdopf.solver.contingency.island import IslandNetwork
 from tdopf.solver.contingency.lane_state import IDLE, RUNNING, LaneCases, LaneVectors
-from tdopf.solver.contingency.lanes import (
-    LANE_COUNT,
-    compute_square_root,
-    convert_lanes,
-    load_lanes,
-    replace_lanes,
-    store_lanes,
-    update_max_norm,
-)
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, keep_loop_rolled
 
 

@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.kernel_cache import compile_cached
+from tdopf.lanes import LANE_COUNT
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.verification.outages.balances import Batch, LaneBits, Network, compile_kernel, load_states, sum_balances
 from tdopf.verification.outages.sources import Sources, Units
 
 # The errors of a state, in per unit, and the largest that a power flow may have.
@@ -17,30 +18,6 @@ _SURPLUS_TOLERANCE_MW = 1e-6  # Within it, an outage loses as much load as gener
 
 FLOW, VOLTAGE_MIN, VOLTAGE_MAX, GENERATION_MIN, GENERATION_MAX = range(5)  # The kinds of limits.
 
-_compile_kernel = compile_cached(nogil=True, error_model="numpy", fastmath={"contract"})
-
-
-class Network(NamedTuple):
-    """Admittances are in MVA per squared pu, so currents are in MVA per pu."""
-
-    base_mva: float
-    island_count: int
-    ends: IntegerArray  # [branch, (from, to)]
-    admittance: ComplexArray  # [branch, end, end]; 0 out of service.
-    limit_mva: FloatArray  # [branch, (apparent power, current at the from end, current at the to end)]
-    base_flow_mva: FloatArray  # Before the outage.
-    branch_load_mva: ComplexArray  # [branch, end]: the load and the shunt of the bus that end with the branch.
-    branch_shunt_mva: ComplexArray
-    in_service: BoolArray  # Per bus, like the rest.
-    island: IntegerArray
-    load_mva: ComplexArray
-    shunt_mva: ComplexArray  # Consumed at 1 pu.
-    setpoint_pu: FloatArray
-    voltage_min_pu: FloatArray
-    voltage_max_pu: FloatArray
-    source_buses: IntegerArray  # The distinct buses of the sources.
-    source_group: IntegerArray  # Per source, the index of its bus among those.
-
 
 class Thresholds(NamedTuple):
     """A limit is listed if its excess is above its threshold."""
@@ -51,12 +28,13 @@ class Thresholds(NamedTuple):
     min_headroom_mw: float
 
 
-@_compile_kernel
+@compile_kernel
 def evaluate_states(
     network: Network,
     sources: Sources,
     units: Units,
     thresholds: Thresholds,
+    batch: Batch,
     outages: IntegerArray,
     voltage: ComplexArray,
     is_energised: BoolArray,
@@ -65,77 +43,85 @@ def evaluate_states(
 ) -> tuple[FloatArray, IntegerArray, FloatArray]:
     """Return ``errors_pu``, each state's count of ``limits``, and ``limits``, as ``StateFindings`` defines them.
 
-    ``watched_pairs`` is [pair, (outage, a branch or the count of branches plus a bus)].
+    ``watched_pairs`` is [pair, (outage, a *monitor*: a branch, or the count of branches plus a bus)].
     """
-    errors, row_counts = np.empty((len(outages), len(ERROR_NAMES))), np.full(len(outages), 0)
-    is_watched = np.empty(len(network.ends) + len(network.island), np.bool_)
-    max_row_count = len(network.ends) + 2 * len(network.island) + network.island_count  # Of one state.
-    rows, end = np.empty((2 * max_row_count, 5)), 0
-    for index, outage in enumerate(outages):
-        is_watched[:] = False
-        for pair in range(len(watched_pairs)):
-            if watched_pairs[pair, 0] == outage:
-                is_watched[watched_pairs[pair, 1]] = True
-        if end + max_row_count > len(rows):
-            rows = np.concatenate((rows, rows))
-        state = voltage[index], is_energised[index], is_running[index], is_watched
-        row_count = _evaluate_state(network, sources, units, thresholds, outage, *state, rows[end:], errors[index])
-        row_counts[index] = row_count * (errors[index] <= ERROR_TOLERANCES_PU).all()
-        end += row_counts[index]
+    errors, row_counts = np.zeros((len(outages), len(ERROR_NAMES))), np.full(len(outages), 0)
+    rows, end = np.empty((0, 5)), 0
+    for start in range(0, len(outages), LANE_COUNT):
+        lanes = slice(start, start + LANE_COUNT)
+        load_states(batch, outages[lanes], voltage[lanes], is_energised[lanes])
+        # With half of the thresholds, rounding cannot hide a limit from the exact tests that follow.
+        wrong_bits = sum_balances(network, batch, thresholds.overload / 2, thresholds.voltage_pu / 2)
+        watched_bits = np.zeros_like(batch.suspect_bits)
+        for lane, outage in enumerate(outages[lanes]):
+            for pair in range(len(watched_pairs)):
+                if watched_pairs[pair, 0] == outage:
+                    watched_bits[watched_pairs[pair, 1]] |= 1 << lane
+        candidates = np.flatnonzero(batch.suspect_bits | watched_bits)
+        for lane, outage in enumerate(outages[lanes]):
+            index = start + lane
+            if (wrong_bits >> lane) & 1:
+                errors[index, _ENERGISED] = 1.0
+                continue
+            capacity = end + 2 * len(candidates) + network.island_count
+            if len(rows) < capacity:
+                rows = np.concatenate((rows, np.empty((capacity, 5))))
+            state = outage, voltage[index], is_energised[index], is_running[index], candidates, watched_bits
+            count = _evaluate_state(network, sources, units, thresholds, batch, lane, *state, rows[end:], errors[index])
+            row_counts[index] = count * (errors[index] <= ERROR_TOLERANCES_PU).all()
+            end += row_counts[index]
     return errors, row_counts, rows[:end].copy()
 
 
-@_compile_kernel
+@compile_kernel
 def _evaluate_state(
     network: Network,
     sources: Sources,
     units: Units,
     thresholds: Thresholds,
+    batch: Batch,
+    lane: int,
     outage: int,
     voltage: ComplexArray,
     is_energised: BoolArray,
     is_running: BoolArray,
-    is_watched: BoolArray,
+    candidates: IntegerArray,
+    watched_bits: LaneBits,
     rows: FloatArray,
     errors: FloatArray,
 ) -> int:
-    """Fill ``errors``, and return the count of ``rows`` that it fills."""
-    errors[:] = 0.0
-    demand, square = np.zeros(len(voltage), np.complex128), np.empty(len(voltage))
-    wrong_count, lost_count = 0, 0
-    for bus in range(len(voltage)):
-        square[bus] = voltage[bus].real ** 2 + voltage[bus].imag ** 2
-        wrong_count += ((square[bus] > 0) != is_energised[bus]) | (not square[bus] < np.inf)
-        lost_count += network.in_service[bus] != is_energised[bus]
-    if wrong_count:
-        errors[_ENERGISED] = 1.0
-        return 0
-    row_count = _add_branch_currents(network, thresholds.overload, outage, voltage, square, is_watched, demand, rows)
-    for bus in range(len(voltage)):
-        own_mva = network.load_mva[bus] * is_energised[bus] + square[bus] * network.shunt_mva[bus]
-        demand[bus] = voltage[bus] * demand[bus].conjugate() + own_mva
-    surplus_mw = np.zeros(network.island_count)  # Per island: the lost load less the lost generation.
-    for bus in range(len(voltage) if lost_count else 0):
-        if network.in_service[bus] != is_energised[bus]:
-            surplus_mw[network.island[bus]] += network.load_mva[bus].real
-    for end in range(2 if 0 <= outage < len(network.ends) else 0):
-        bus = network.ends[outage, end]
-        if is_energised[bus]:
-            demand[bus] -= network.branch_load_mva[outage, end] + square[bus] * network.branch_shunt_mva[outage, end]
-            surplus_mw[network.island[bus]] += network.branch_load_mva[outage, end].real
-    for source, bus in enumerate(sources.bus):
+    """Fill ``errors``, and return the count of ``rows`` that it fills. ``candidates`` are the monitors to test."""
+    demand, square = np.empty(len(network.source_buses), np.complex128), np.empty(len(network.source_buses))
+    for group, bus in enumerate(network.source_buses):
+        demand[group] = complex(batch.source_demand_mva[group, 0, lane], batch.source_demand_mva[group, 1, lane])
+        square[group] = voltage[bus].real ** 2 + voltage[bus].imag ** 2
+    for source, group in enumerate(network.source_group):
         if is_running[source]:
-            demand[bus] -= sources.p_mw[source]
-        elif sources.in_service[source]:
-            surplus_mw[network.island[bus]] -= sources.p_mw[source]
-
+            demand[group] -= sources.p_mw[source]
+    surplus_mw = _sum_surpluses(network, sources, outage, is_energised, is_running)
     headroom_mw = _compute_headroom(network.island, sources, units, is_running, thresholds.min_headroom_mw)
     slack_mw = _subtract_slack(network, sources, is_running, headroom_mw, surplus_mw, demand)
     lowest_pu = _subtract_reactive_generation(network, sources, is_running, square, demand)
-    _measure_imbalances(network, demand, errors)
-    row_count = _list_voltages(
-        network, thresholds.voltage_pu, square, lowest_pu, is_watched[len(network.ends) :], rows, row_count
-    )
+    _measure_imbalances(network, batch, lane, demand, errors)
+    row_count, suspect_bits, ends, bus_group = 0, batch.suspect_bits, network.ends, batch.bus_group
+    for monitor in candidates:
+        is_watched = (watched_bits[monitor] >> lane) & 1 != 0
+        if not (is_watched or (suspect_bits[monitor] >> lane) & 1):
+            continue
+        bus = monitor - len(ends)
+        if bus >= 0:
+            lowest = network.voltage_min_pu[bus] if bus_group[bus] < 0 else lowest_pu[bus_group[bus]]
+            highest, base = network.voltage_max_pu[bus], network.setpoint_pu[bus]
+            value = np.sqrt(voltage[bus].real ** 2 + voltage[bus].imag ** 2)
+            if value > 0 and (is_watched or value < lowest - thresholds.voltage_pu):
+                row_count = _add_row(rows, row_count, VOLTAGE_MIN, bus, value, lowest, base)
+            if value > 0 and (is_watched or value > highest + thresholds.voltage_pu):
+                row_count = _add_row(rows, row_count, VOLTAGE_MAX, bus, value, highest, base)
+        elif monitor != outage and is_energised[ends[monitor, 0]]:
+            near, far = voltage[ends[monitor, 0]], voltage[ends[monitor, 1]]
+            value, bound = _measure_flow(network.admittance, network.limit_mva, monitor, near, far)
+            if is_watched or value > (1 + thresholds.overload) * bound:
+                row_count = _add_row(rows, row_count, FLOW, monitor, value, bound, network.base_flow_mva[monitor])
     totals_mw = np.zeros((len(slack_mw), 2))  # Per island: the scheduled generation, and its headroom for the slack.
     for source, bus in enumerate(sources.bus):
         if is_running[source]:
@@ -152,86 +138,59 @@ def _evaluate_state(
     return row_count
 
 
-@_compile_kernel
-def _measure_imbalances(network: Network, demand: ComplexArray, errors: FloatArray) -> None:
-    island_mw, p_error_mw, q_error_mvar, total_mw = np.zeros(network.island_count), 0.0, 0.0, 0.0
-    for bus in range(len(demand)):
-        p_error_mw, q_error_mvar = max(p_error_mw, abs(demand[bus].real)), max(q_error_mvar, abs(demand[bus].imag))
-        total_mw += demand[bus].real
-        if bus + 1 == len(demand) or network.island[bus + 1] != network.island[bus]:
-            island_mw[network.island[bus]] += total_mw
-            total_mw = 0.0
+@compile_kernel
+def _sum_surpluses(
+    network: Network, sources: Sources, outage: int, is_energised: BoolArray, is_running: BoolArray
+) -> FloatArray:
+    """Return each island's lost load less its lost generation, in MW."""
+    surplus_mw, in_service, lost_count = np.zeros(network.island_count), network.in_service, 0
+    for bus in range(len(in_service)):
+        lost_count += in_service[bus] != is_energised[bus]
+    for bus in range(len(in_service) if lost_count else 0):
+        if in_service[bus] != is_energised[bus]:
+            surplus_mw[network.island[bus]] += network.load_mva[bus].real
+    for end in range(2 if 0 <= outage < len(network.ends) else 0):
+        bus = network.ends[outage, end]
+        if is_energised[bus]:
+            surplus_mw[network.island[bus]] += network.branch_load_mva[outage, end].real
+    for source, bus in enumerate(sources.bus):
+        if sources.in_service[source] and not is_running[source]:
+            surplus_mw[network.island[bus]] -= sources.p_mw[source]
+    return surplus_mw
+
+
+@compile_kernel
+def _measure_imbalances(network: Network, batch: Batch, lane: int, demand: ComplexArray, errors: FloatArray) -> None:
+    """``demand`` has the imbalances of the groups, and ``batch`` those of the other buses."""
+    island_mw = batch.island_mw[:, lane].copy()
+    p_error_mw, q_error_mvar = batch.largest_mva[0, lane], batch.largest_mva[1, lane]
+    for group, bus in enumerate(network.source_buses):
+        p_error_mw, q_error_mvar = max(p_error_mw, abs(demand[group].real)), max(q_error_mvar, abs(demand[group].imag))
+        island_mw[network.island[bus]] += demand[group].real
     errors[_P_BALANCE], errors[_Q_BALANCE] = p_error_mw / network.base_mva, q_error_mvar / network.base_mva
     errors[_ISLAND_BALANCE] = np.abs(island_mw).sum() / network.base_mva  # The sum also keeps a NaN.
 
 
-@_compile_kernel
-def _list_voltages(
-    network: Network,
-    threshold_pu: float,
-    square: FloatArray,
-    lowest_pu: FloatArray,
-    is_watched: BoolArray,
-    rows: FloatArray,
-    row_count: int,
-) -> int:
-    for bus in range(len(square)):
-        lowest, highest = lowest_pu[bus], network.voltage_max_pu[bus]
-        is_low = is_watched[bus] | (square[bus] < max(lowest - threshold_pu, 0.0) ** 2)
-        is_high = is_watched[bus] | (square[bus] > (highest + threshold_pu) ** 2)
-        if (is_low | is_high) and square[bus] > 0:
-            value, base = np.sqrt(square[bus]), network.setpoint_pu[bus]
-            if is_low:
-                row_count = _add_row(rows, row_count, VOLTAGE_MIN, bus, value, lowest, base)
-            if is_high:
-                row_count = _add_row(rows, row_count, VOLTAGE_MAX, bus, value, highest, base)
-    return row_count
-
-
-@_compile_kernel
+@compile_kernel
 def _add_row(rows: FloatArray, row_count: int, kind: int, index: int, value: float, bound: float, base: float) -> int:
     rows[row_count, 0], rows[row_count, 1] = kind, index
     rows[row_count, 2], rows[row_count, 3], rows[row_count, 4] = value, bound, base
     return row_count + 1
 
 
-@_compile_kernel
-def _add_branch_currents(
-    network: Network,
-    threshold: float,
-    outage: int,
-    voltage: ComplexArray,
-    square: FloatArray,
-    is_watched: BoolArray,
-    current: ComplexArray,
-    rows: FloatArray,
-) -> int:
-    """Add each closed branch's currents to its buses. A flow is listed at the end with the higher loading."""
-    row_count, admittance, limit, factor = 0, network.admittance, network.limit_mva, (1 + threshold) ** -2
-    for branch in range(len(network.ends)):
-        near, far = np.uint64(network.ends[branch, 0]), np.uint64(network.ends[branch, 1])
-        if branch == outage:
-            continue
-        near_current = admittance[branch, 0, 0] * voltage[near] + admittance[branch, 0, 1] * voltage[far]
-        far_current = admittance[branch, 1, 0] * voltage[near] + admittance[branch, 1, 1] * voltage[far]
-        current[near] += near_current
-        current[far] += far_current
-        near_square = near_current.real**2 + near_current.imag**2
-        far_square = far_current.real**2 + far_current.imag**2
-        is_listed = factor * max(near_square * square[near], far_square * square[far]) > limit[branch, 0] ** 2
-        is_listed |= (factor * near_square > limit[branch, 1] ** 2) | (factor * far_square > limit[branch, 2] ** 2)
-        if (is_listed | is_watched[branch]) and square[near] > 0:
-            near_mva, far_mva = np.sqrt(near_square * square[near]), np.sqrt(far_square * square[far])
-            near_limit = min(limit[branch, 0], limit[branch, 1] * np.sqrt(square[near]))
-            far_limit = min(limit[branch, 0], limit[branch, 2] * np.sqrt(square[far]))
-            value, bound = (
-                (far_mva, far_limit) if far_mva / far_limit > near_mva / near_limit else (near_mva, near_limit)
-            )
-            row_count = _add_row(rows, row_count, FLOW, branch, value, bound, network.base_flow_mva[branch])
-    return row_count
+@compile_kernel
+def _measure_flow(
+    admittance: ComplexArray, limit_mva: FloatArray, branch: int, near: complex, far: complex
+) -> tuple[float, float]:
+    """Return the apparent power and its limit at the end with the higher loading. ``near`` is the from bus's phasor."""
+    near_mva = abs(near * (admittance[branch, 0, 0] * near + admittance[branch, 0, 1] * far))
+    far_mva = abs(far * (admittance[branch, 1, 0] * near + admittance[branch, 1, 1] * far))
+    near_limit = min(limit_mva[branch, 0], limit_mva[branch, 1] * abs(near))
+    far_limit = min(limit_mva[branch, 0], limit_mva[branch, 2] * abs(far))
+    return (far_mva, far_limit) if far_mva / far_limit > near_mva / near_limit else (near_mva, near_limit)
 
 
-@_compile_kernel
+@compile_kernel
 def _compute_headroom(
     island: IntegerArray, sources: Sources, units: Units, is_running: BoolArray, min_headroom_mw: float
 ) -> FloatArray:
@@ -252,7 +211,7 @@ def _compute_headroom(
     return headroom_mw
 
 
-@_compile_kernel
+@compile_kernel
 def _subtract_slack(
     network: Network,
     sources: Sources,
@@ -274,7 +233,7 @@ def _subtract_slack(
         for column in range(3):
             sums[network.island[bus], column, 0] += weight[group, column]
             sums[network.island[bus], column, 1] += weight[group, column] ** 2
-            sums[network.island[bus], column, 2] += weight[group, column] * demand[bus].real
+            sums[network.island[bus], column, 2] += weight[group, column] * demand[group].real
     columns, scale, slack_mw = np.full(island_count, 0), np.zeros(island_count), np.zeros(island_count)
     for island, surplus in enumerate(surplus_mw):
         column = int(surplus > 0)
@@ -286,36 +245,36 @@ def _subtract_slack(
             columns[island], scale[island] = column, sums[island, column, 2] / sums[island, column, 1]
             slack_mw[island] = scale[island] * sums[island, column, 0]
     for group, bus in enumerate(network.source_buses):
-        demand[bus] -= scale[network.island[bus]] * weight[group, columns[network.island[bus]]]
+        demand[group] -= scale[network.island[bus]] * weight[group, columns[network.island[bus]]]
     return slack_mw
 
 
-@_compile_kernel
+@compile_kernel
 def _subtract_reactive_generation(
     network: Network, sources: Sources, is_running: BoolArray, square: FloatArray, demand: ComplexArray
 ) -> FloatArray:
-    """Subtract the Q nearest to ``demand`` that each bus's sources can have, and return the buses' lowest voltages.
+    """Subtract the Q nearest to ``demand`` that each group's sources can have, and return its lowest voltage.
 
     A bus holds its setpoint within its range of Q, is below it at its maximum, or is above it at its minimum.
     """
-    range_mvar, lowest_pu = np.zeros((len(network.source_buses), 2)), network.voltage_min_pu.copy()
-    for source, bus in enumerate(sources.bus):
+    range_mvar, lowest_pu = np.zeros((len(network.source_buses), 2)), network.voltage_min_pu[network.source_buses]
+    for source, group in enumerate(network.source_group):
         if not is_running[source]:
             continue
-        group, own_min, own_max = network.source_group[source], sources.q_mvar[source, 0], sources.q_mvar[source, 1]
+        own_min, own_max = sources.q_mvar[source, 0], sources.q_mvar[source, 1]
         lower, upper, p_mw, current = own_min, own_max, sources.p_mw[source], sources.mva_per_pu[source]
         if sources.q_exponent[source] > 0:
-            factor = square[bus] ** (sources.q_exponent[source] / 2)
+            factor = square[group] ** (sources.q_exponent[source] / 2)
             lower, upper = factor * sources.nominal_q_mvar[source, 0], factor * sources.nominal_q_mvar[source, 1]
         elif current < np.inf:
-            upper = np.sqrt(max(current**2 * square[bus] - p_mw**2, 0.0))
+            upper = np.sqrt(max(current**2 * square[group] - p_mw**2, 0.0))
             lower = -upper
-            lowest_pu[bus] = max(lowest_pu[bus], np.hypot(p_mw, min(max(0.0, own_min), own_max)) / current)
+            lowest_pu[group] = max(lowest_pu[group], np.hypot(p_mw, min(max(0.0, own_min), own_max)) / current)
         range_mvar[group, 0] += min(max(lower, own_min), own_max)
         range_mvar[group, 1] += min(max(upper, own_min), own_max)
     for group, bus in enumerate(network.source_buses):
-        rise = np.sqrt(square[bus]) - network.setpoint_pu[bus]
+        rise = np.sqrt(square[group]) - network.setpoint_pu[bus]
         lower = range_mvar[group, int(rise < -_SETPOINT_TOLERANCE_PU)]
         upper = range_mvar[group, int(rise <= _SETPOINT_TOLERANCE_PU)]
-        demand[bus] = complex(demand[bus].real, demand[bus].imag - min(max(demand[bus].imag, lower), upper))
+        demand[group] = complex(demand[group].real, demand[group].imag - min(max(demand[group].imag, lower), upper))
     return lowest_pu

@@ -109,9 +109,12 @@ def find_survivors(
             continues = is_available[source] and is_available[partner] and is_retained[part[partner]]
             is_idle[part[source]] &= continues or not sources.in_service[source]
         is_supplied |= is_idle
-        for bus in range(len(in_service)):
-            own_part = subtree if first <= forest.rank[bus] < end else forest.island[bus]
-            is_energised[index, bus] = in_service[bus] & is_supplied[own_part]
+        flags = is_energised[index]
+        for bus in range(len(flags)):
+            flags[bus] = in_service[bus]
+        if child >= 0 or not is_supplied[:subtree].all():
+            for bus in range(len(flags)):
+                flags[bus] &= is_supplied[subtree if first <= forest.rank[bus] < end else forest.island[bus]]
         for source in range(len(part)):
             is_available[source] &= is_supplied[part[source]]
         for source in range(len(part)):

@@ -11,7 +11,8 @@ from tdopf.model.contingency import OperatingPoint
 from tdopf.model.result import Columns
 from tdopf.model.screening import OutageStates, ScreeningQuery
 from tdopf.model.security import OVERLOAD_THRESHOLD, SHORTAGE_THRESHOLD_MW, VOLTAGE_THRESHOLD_PU
-from tdopf.verification.outages.equations import ERROR_TOLERANCES_PU, FLOW, Network, Thresholds, evaluate_states
+from tdopf.verification.outages.balances import Network, allocate_batch
+from tdopf.verification.outages.equations import ERROR_TOLERANCES_PU, FLOW, Thresholds, evaluate_states
 from tdopf.verification.outages.islands import find_survivors, search_network
 from tdopf.verification.outages.sources import MIN_HEADROOM_MW, list_sources, list_units
 
@@ -68,7 +69,10 @@ def _list_leaves(value: object) -> Iterator[bytes]:
 
 
 class OutageVerifier:
-    """The equations of one operating point after any outage. Its limits are those of ``point.network``."""
+    """The equations of one operating point after any outage, with the limits of ``point.network``.
+
+    One thread at a time may use it.
+    """
 
     def __init__(self, point: OperatingPoint) -> None:
         self.point, self.point_digest = point, compute_point_digest(point)
@@ -76,7 +80,7 @@ class OutageVerifier:
         self._forest = search_network(point.network)
         self._network = _build_network(point, self._forest.island, self._sources.bus)
         self._branch_count, self._bus_count = len(self._network.ends), len(self._network.island)
-        self._model = self._network, self._sources, self._units, _THRESHOLDS
+        self._model = self._network, self._sources, self._units, _THRESHOLDS, allocate_batch(self._network)
         self.intact_errors_pu = self._evaluate_intact_network()
 
     def _evaluate_intact_network(self) -> FloatArray:

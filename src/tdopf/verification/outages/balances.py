@@ -1,0 +1,163 @@
+"""The buses' balances in a batch of states, with one state per SIMD lane. A set of lanes is an integer of bits."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tdopf.kernel_cache import compile_cached
+from tdopf.lanes import (
+    allocate_lanes,
+    compare_greater,
+    convert_lanes,
+    load_lanes,
+    replace_lanes,
+    store_lanes,
+    update_max_norm,
+)
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray
+
+compile_kernel = compile_cached(nogil=True, error_model="numpy", fastmath={"contract"})
+
+LaneBits = NDArray[np.uint16]
+TERMINAL = np.dtype(
+    [
+        ("own_admittance", np.complex128),
+        ("mutual_admittance", np.complex128),
+        ("power_limit_squared", np.float64),
+        ("current_limit_squared", np.float64),
+        ("branch", np.uint32),
+        ("end", np.uint32),
+        ("far_bus", np.uint32),
+    ],
+    align=True,
+)
+
+
+class Network(NamedTuple):
+    """Admittances are in MVA per squared pu, so currents are in MVA per pu."""
+
+    base_mva: float
+    island_count: int
+    ends: IntegerArray  # [branch, (from, to)]
+    admittance: ComplexArray  # [branch, end, end]; 0 out of service.
+    limit_mva: FloatArray  # [branch, (apparent power, current at the from end, current at the to end)]
+    base_flow_mva: FloatArray  # Before the outage.
+    branch_load_mva: ComplexArray  # [branch, end]: the load and the shunt of the bus that end with the branch.
+    branch_shunt_mva: ComplexArray
+    in_service: BoolArray  # Per bus, like the rest.
+    island: IntegerArray
+    load_mva: ComplexArray
+    shunt_mva: ComplexArray  # Consumed at 1 pu.
+    setpoint_pu: FloatArray
+    voltage_min_pu: FloatArray
+    voltage_max_pu: FloatArray
+    source_buses: IntegerArray  # The distinct buses of the sources. An index into them is a *group*.
+    source_group: IntegerArray  # Per source.
+
+
+class Batch(NamedTuple):
+    """The branches' ends by bus, and the work arrays of one batch. The last axis of a float array is the lane."""
+
+    terminal_start: IndexArray  # Per bus.
+    terminals: np.ndarray  # Of TERMINAL.
+    bus_group: IndexArray  # -1 without a source.
+    voltage: FloatArray  # [bus, (real, imaginary)]
+    energised_bits: LaneBits  # Per bus.
+    open_bits: LaneBits  # Per branch.
+    # Per branch, then per bus: the lanes in which it may exceed a limit by more than the threshold.
+    suspect_bits: LaneBits
+    source_demand_mva: FloatArray  # [group, (P, Q)]: what its sources must supply.
+    largest_mva: FloatArray  # [(P, Q)], of the imbalances of the buses without sources.
+    island_mw: FloatArray  # [island]: the sum of those imbalances.
+
+
+def allocate_batch(network: Network) -> Batch:
+    bus, bus_count, branch_count = network.ends.ravel(), len(network.island), len(network.ends)
+    branch, end = np.divmod(np.argsort(bus, kind="stable"), 2)
+    terminals = np.empty(len(bus), TERMINAL)
+    terminals["own_admittance"] = network.admittance[branch, end, end]
+    terminals["mutual_admittance"] = network.admittance[branch, end, 1 - end]
+    terminals["power_limit_squared"] = network.limit_mva[branch, 0] ** 2
+    terminals["current_limit_squared"] = network.limit_mva[branch, 1 + end] ** 2
+    terminals["branch"], terminals["end"], terminals["far_bus"] = branch, end, network.ends[branch, 1 - end]
+    bus_group = np.full(bus_count, -1, np.int32)
+    bus_group[network.source_buses] = np.arange(len(network.source_buses))
+    return Batch(
+        terminal_start=np.append(0, np.cumsum(np.bincount(bus, minlength=bus_count))).astype(np.int32),
+        terminals=terminals,
+        bus_group=bus_group,
+        voltage=allocate_lanes(np.float64, bus_count, 2),
+        energised_bits=np.zeros(bus_count, np.uint16),
+        open_bits=np.zeros(branch_count, np.uint16),
+        suspect_bits=np.zeros(branch_count + bus_count, np.uint16),
+        source_demand_mva=allocate_lanes(np.float64, len(network.source_buses), 2),
+        largest_mva=allocate_lanes(np.float64, 2),
+        island_mw=allocate_lanes(np.float64, network.island_count),
+    )
+
+
+@compile_kernel
+def load_states(batch: Batch, outages: IntegerArray, voltage: ComplexArray, is_energised: BoolArray) -> None:
+    """There are at most ``LANE_COUNT`` ``outages``. The other lanes keep arbitrary values."""
+    lanes, energised_bits = batch.voltage, batch.energised_bits
+    energised_bits[:], batch.open_bits[:] = 0, 0
+    for lane, outage in enumerate(outages):
+        bit, flags = np.uint16(1 << lane), is_energised[lane]
+        for bus in range(len(lanes)):
+            energised_bits[bus] |= bit * flags[bus]
+        if 0 <= outage < len(batch.open_bits):
+            batch.open_bits[outage] |= bit
+    for bus in range(len(lanes)):
+        for lane in range(len(outages)):
+            lanes[bus, 0, lane], lanes[bus, 1, lane] = voltage[lane, bus].real, voltage[lane, bus].imag
+
+
+@compile_kernel
+def sum_balances(network: Network, batch: Batch, overload: float, voltage_excess_pu: float) -> int:
+    """Fill the results in ``batch``. Return the lanes with a voltage that is not finite, or wrongly zero or nonzero."""
+    voltage, suspect_bits, branch_count = batch.voltage, batch.suspect_bits, len(network.ends)
+    terminals, open_bits, factor = batch.terminals, batch.open_bits, (1 + overload) ** 2
+    zero = p_error = q_error = convert_lanes(0.0, voltage)
+    suspect_bits[:], batch.island_mw[:], wrong_bits = 0, 0.0, 0
+    for bus in range(len(voltage)):
+        real, imaginary = load_lanes(voltage, 2 * bus), load_lanes(voltage, 2 * bus + 1)
+        square, lost_bits = real * real + imaginary * imaginary, ~np.int64(batch.energised_bits[bus])
+        wrong_bits |= ~(compare_greater(square, 0.0) ^ lost_bits) | ~compare_greater(np.inf, square)
+        load, shunt = network.load_mva[bus], network.shunt_mva[bus]
+        p, q, total_real, total_imaginary = load.real + shunt.real * square, load.imag + shunt.imag * square, zero, zero
+        for index in range(batch.terminal_start[bus], batch.terminal_start[bus + 1]):
+            terminal = terminals[np.uint32(index)]
+            own, mutual, far = terminal.own_admittance, terminal.mutual_admittance, 2 * terminal.far_bus
+            far_real, far_imaginary = load_lanes(voltage, far), load_lanes(voltage, far + 1)
+            first = own.real * real - own.imag * imaginary + mutual.real * far_real - mutual.imag * far_imaginary
+            second = own.real * imaginary + own.imag * real + mutual.real * far_imaginary + mutual.imag * far_real
+            bits = open_bits[terminal.branch]
+            if bits != 0:
+                first, second = replace_lanes(first, bits, 0.0), replace_lanes(second, bits, 0.0)
+                branch, end = terminal.branch, terminal.end
+                load, shunt = network.branch_load_mva[branch, end], network.branch_shunt_mva[branch, end]
+                p = replace_lanes(p, bits, p - load.real - shunt.real * square)
+                q = replace_lanes(q, bits, q - load.imag - shunt.imag * square)
+            total_real, total_imaginary = total_real + first, total_imaginary + second
+            current = first * first + second * second
+            exceeded_bits = compare_greater(current * square, factor * terminal.power_limit_squared)
+            exceeded_bits |= compare_greater(current, factor * terminal.current_limit_squared)
+            if exceeded_bits:
+                suspect_bits[terminal.branch] |= exceeded_bits
+        p = replace_lanes(p + real * total_real + imaginary * total_imaginary, lost_bits, 0.0)
+        q = replace_lanes(q + imaginary * total_real - real * total_imaginary, lost_bits, 0.0)
+        group = batch.bus_group[bus]
+        if group >= 0:
+            store_lanes(batch.source_demand_mva, 2 * group, p)
+            store_lanes(batch.source_demand_mva, 2 * group + 1, q)
+            suspect_bits[branch_count + bus] = ~lost_bits  # A converter can raise its lowest voltage.
+            continue
+        p_error, q_error = update_max_norm(p_error, p), update_max_norm(q_error, q)
+        store_lanes(batch.island_mw, network.island[bus], load_lanes(batch.island_mw, network.island[bus]) + p)
+        low_bits = compare_greater(max(network.voltage_min_pu[bus] - voltage_excess_pu, 0.0) ** 2, square)
+        high_bits = compare_greater(square, (network.voltage_max_pu[bus] + voltage_excess_pu) ** 2)
+        suspect_bits[branch_count + bus] = (low_bits | high_bits) & ~lost_bits
+    store_lanes(batch.largest_mva, 0, p_error)
+    store_lanes(batch.largest_mva, 1, q_error)
+    return wrong_bits
