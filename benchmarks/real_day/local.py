@@ -32,7 +32,9 @@ class LocalDriver:
             files, reason = self._solver.solve_forecast(forecast, forecast_time=forecast_time), ""
         except SolveError as error:
             files, reason = {}, str(error)
-        seconds = time.perf_counter() - started, sum_cpu_seconds(self) - initial_cpu_seconds
+        elapsed_seconds = time.perf_counter() - started
+        getattr(self._solver, "prepare_next_plan", lambda: None)()  # Earlier releases lack it.
+        seconds = elapsed_seconds, sum_cpu_seconds(self) - initial_cpu_seconds
         return Outcome(*seconds, self._add_screening(forecast, files) if files and self._is_screened else files, reason)
 
     def _add_screening(self, forecast: Forecast, files: dict[str, bytes]) -> dict[str, bytes]:

@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import replace
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -17,6 +18,7 @@ from tdopf.results.look_ahead import policy
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from testbed.service import format_interval, run_tdopf
 from tests.support.engine_results import read_grid
+from tests.support.plan_faults import LARGE_PLAN_OPTIONS
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
 
 HEADER = "offset_minutes,element,p_mw,cost_per_mwh\n"
@@ -257,3 +259,20 @@ def test_piecewise_cost_of_a_transmission_battery_gives_its_offers(tmp_path, poi
     grid = read_two_bus_grid(tmp_path, f"mpc.gen(3, 9) = 40; mpc.gen(3, 10) = -40; {costs}", tables)
     files = solve_rows(grid, f"{HEADER}5,bus.2,150")
     assert read_column(files, "generators", "p_mw")[2] == pytest.approx(expected_mw, abs=0.1)
+
+
+def test_large_plan_is_screened_between_forecasts(tmp_path, monkeypatch):
+    security, ramps = {"outages": ["branch.*"], "rating": "A"}, {"generator_ramps": "element,ramp_mw\ngen.3,20"}
+    grid = read_two_bus_grid(tmp_path, "mpc.branch(:, 6) = 160;", ramps, security=security)
+    monkeypatch.setattr(policy, "solve_plan", partial(policy.solve_plan, options=LARGE_PLAN_OPTIONS))
+
+    def solve_sequence(is_prepared):
+        with LocalSolver(grid, 1) as solver:
+            for peak_mw in (105, 200, 200):
+                files = solver.solve_forecast(parse_rows(grid, f"{HEADER},bus.2,105\n5,bus.2,{peak_mw}"))
+                if is_prepared:
+                    solver.prepare_next_plan()
+                yield read_column(files, "generators", "p_mw")[2]
+
+    # The second plan's screening finds the N-1 row of the peak, for which gen.3 then starts to ramp.
+    assert list(solve_sequence(True)) == list(solve_sequence(False)) == pytest.approx([0, 0, 20], abs=2)

@@ -2,13 +2,19 @@
 
 import asyncio
 import time
+from dataclasses import replace
 from functools import partial
 
 from tdopf.cluster.coordinator.cases.executor import ClusterExecutor
 from tdopf.results.look_ahead import policy
+from tdopf.solver.options import SecurityOptions
+from tdopf.solver.plan.solve import PLAN_OPTIONS
 
 FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE = "plan failure", "plan pause", "plan started"
 TIMEOUT_SWITCH = "plan timeout"  # The case's time for its plan ends as soon as the plan starts.
+# A plan is secured as in a large network, and its screening after publication pauses or fails.
+LARGE_SWITCH, SCREENING_PAUSE_SWITCH, SCREENING_FAILURE_SWITCH = "plan large", "screening pause", "screening failure"
+LARGE_PLAN_OPTIONS = replace(PLAN_OPTIONS, security=SecurityOptions(exact_bus_limit=0))
 
 
 def install_plan_faults(switch_directory):
@@ -22,7 +28,17 @@ def install_plan_faults(switch_directory):
         while (switch_directory / PAUSE_SWITCH).exists():
             (switch_directory / STARTED_FILE).touch()
             time.sleep(0.01)
-        return solve_plan(*arguments, **options)
+        if not (switch_directory / LARGE_SWITCH).exists():
+            return solve_plan(*arguments, **options)
+        plan = solve_plan(*arguments, **options, options=LARGE_PLAN_OPTIONS)
+        return replace(plan, refit_rows=plan.refit_rows and partial(refit_with_faults, plan))
+
+    def refit_with_faults(plan, security):
+        while (switch_directory / SCREENING_PAUSE_SWITCH).exists():
+            time.sleep(0.01)
+        if (switch_directory / SCREENING_FAILURE_SWITCH).exists():
+            raise RuntimeError("screening has failed")
+        return plan.refit_rows(security)
 
     def limit_time_with_faults(*arguments):
         timeout, loop = limit_time(*arguments), asyncio.get_running_loop()

@@ -366,7 +366,7 @@ class GridHealth(Struct, frozen=True):
     warm_feeder_count: Annotated[int, Meta(description="Feeders whose primary holds the newest warm start.")]
     replicated_feeder_count: Annotated[int, Meta(description="Feeders whose standby holds it too.")]
     published_id: Annotated[int, Meta(description="The solve that produced that warm start.")] = 0
-    is_settled: Annotated[bool, Meta(description="No model or warm start is being moved.")] = True
+    is_settled: Annotated[bool, Meta(description="No model or warm start is being moved or prepared.")] = True
 
 
 class ClusterHealth(Struct, frozen=True):

@@ -4,6 +4,7 @@ import itertools
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import nullcontext
+from dataclasses import replace
 from datetime import datetime
 from functools import cached_property
 from typing import Any, TypeVar
@@ -49,6 +50,7 @@ class LocalSolver(LocalPool):
         self.solve_ids = itertools.count(1)
         self.warm_start: bytes | None = None  # Set it to None to make the next solve cold.
         self.plan_state: PlanState | None = None
+        self._late_plan: LatePlan | None = None  # Of the last result.
         self.initial_state = initial_state  # Set it to None to make the next case independent of the last result.
         self._origin_time: datetime | None = None  # The forecast time of the last result.
 
@@ -72,14 +74,22 @@ class LocalSolver(LocalPool):
         initial_state = record_elapsed_time(header.settings, self.initial_state, self._origin_time, case_time)
         state = resolve_initial_state(self.index, initial_state) if initial_state else None
         forecast, executor = forecast or create_empty_forecast(header), _Executor(self, observe_iteration)
+        self.prepare_next_plan()
         previous = self.plan_state if self.warm_start else None
         self.plan_state = _run_to_completion(
             execute_case(executor, self.index, forecast, state, identity, previous, TimeBudget())
         )
         self.broadcast_call("adopt_warm_starts", executor.solve_id)
         self.warm_start, self.initial_state = executor.warm_start, derive_initial_state(header.settings, executor.files)
-        self._origin_time = case_time
+        self._origin_time, self._late_plan = case_time, executor.late_plan
         return executor.files
+
+    def prepare_next_plan(self) -> None:
+        """Do what a cluster does between two forecasts. Otherwise the next ``solve_forecast`` begins with it."""
+        plan, state = self._late_plan, self.plan_state
+        if plan and state and self.warm_start and plan.replaced == state.warm_start:
+            self.plan_state = replace(state, warm_start=plan.finish(self.screening_pool, lambda: None) or plan.replaced)
+        self._late_plan = None
 
 
 class _Executor:
@@ -88,6 +98,7 @@ class _Executor:
     def __init__(self, solver: LocalSolver, observe_iteration: Callable[[IterationReport], None] | None) -> None:
         self._solver, self._observe_iteration, self._start_time = solver, observe_iteration, time.perf_counter()
         self.screening_pool: ScreeningPool = solver.screening_pool
+        self.late_plan: LatePlan | None = None
         # Of the last call of solve_binding.
         self.solve_id = 0
         self.warm_start: bytes | None = None
@@ -109,9 +120,9 @@ class _Executor:
         return isinstance(error, ProcessLostError)
 
     def finish_plan_later(self, plan: LatePlan) -> None:
-        pass
+        self.late_plan = plan
 
-    async def take_late_warm_start(self) -> None:
+    async def take_late_warm_start(self, replaced: bytes | None) -> None:
         return None
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:

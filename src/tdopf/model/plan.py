@@ -3,11 +3,13 @@
 Interval 0 is the binding one. Power is delivered power, so it is negative while a battery charges.
 """
 
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 from math import inf
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.security_task import SecurityTask
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.transmission import TransmissionNetwork
 
@@ -131,6 +133,8 @@ class Plan:
     iteration_count: int
     solve_path: tuple[str, ...]  # "stage:outcome:iterations" of each run.
     warm_start: bytes  # For the next case's plan; safe to pass with any horizon.
+    # Of a plan that has not been screened: it screens each interval, and returns ``warm_start`` with new N-1 rows.
+    refit_rows: Callable[[Sequence[SecurityTask]], bytes] | None = None
 
 
 class PlanFailureCause(StrEnum):

@@ -2,6 +2,7 @@
 
 import io
 import uuid
+from contextlib import ExitStack
 
 import pandas as pd
 import pytest
@@ -14,6 +15,7 @@ from testbed.cluster import start_cluster, wait_until
 from testbed.patching import activate_switch, patch_nodes
 from testbed.service import format_interval, open_http, run_tdopf, write_grid
 from testbed.solving_cluster import get_leader, wait_until_replicated
+from tests.support import plan_faults
 from tests.support.plan_faults import FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE, TIMEOUT_SWITCH, install_plan_faults
 from tests.support.two_bus_grid import read_two_bus_grid
 
@@ -144,3 +146,25 @@ def test_unit_starts_to_ramp_for_an_outage_that_binds_later(client, tmp_path):
     result = wait_for_result(client, submit_table(client, "secure", 0, "offset_minutes,element,p_mw\n5,bus.2,200"))
     assert result.summary.security == "secure" and result.summary.look_ahead_minutes == 10
     assert result.read_table("generators").p_mw[2] == pytest.approx(20, abs=1)
+
+
+@pytest.mark.parametrize(("is_failing", "expected_mw"), [(False, 20), (True, 0)])
+def test_large_plan_is_screened_after_publication(cluster, client, tmp_path, switch_directory, is_failing, expected_mw):
+    security, ramps = {"outages": ["branch.*"], "rating": "A"}, {"generator_ramps": "element,ramp_mw\ngen.3,20"}
+    read_two_bus_grid(tmp_path, "mpc.branch(:, 6) = 160;", ramps, name=(grid := uuid.uuid4().hex), security=security)
+    client.add_grid(tmp_path)
+    # The first plan needs no N-1 row, and the second one's screening finds that of the later peak.
+    low, peak = (f"offset_minutes,element,p_mw\n,bus.2,105\n5,bus.2,{mw}" for mw in (105, 200))
+    with activate_switch(switch_directory, plan_faults.LARGE_SWITCH), ExitStack() as failure:
+        wait_for_result(client, submit_table(client, grid, 0, low))
+        with activate_switch(switch_directory, plan_faults.SCREENING_PAUSE_SWITCH):
+            unscreened = wait_for_result(client, submit_table(client, grid, 1, peak))
+            wait_until(lambda: not client.get_health().grids[grid].is_settled)
+            if is_failing:
+                failure.enter_context(activate_switch(switch_directory, plan_faults.SCREENING_FAILURE_SWITCH))
+            case = submit_table(client, grid, 2, peak)
+        result = wait_for_result(client, case)
+    assert unscreened.read_table("generators").p_mw[2] == pytest.approx(0, abs=1)
+    assert result.summary.solve_path[0].startswith("plan_warm:converged")
+    assert result.read_table("generators").p_mw[2] == pytest.approx(expected_mw, abs=2)
+    wait_until(lambda: client.get_health().grids[grid].is_settled)

@@ -231,4 +231,4 @@ class GridHealth(Struct, frozen=True):
     warm_feeder_count: int  # Feeders whose primary holds the newest warm start.
     replicated_feeder_count: int  # Feeders whose standby holds it too.
     published_id: int = 0  # The solve that produced that warm start.
-    is_settled: bool = True  # No model or warm start is being moved.
+    is_settled: bool = True  # No model or warm start is being moved or prepared.

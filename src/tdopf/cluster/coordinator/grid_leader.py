@@ -6,6 +6,8 @@ import logging
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.errors import GridDeletedError
 from tdopf.cluster.catalog.grid_store import Leadership
@@ -83,6 +85,8 @@ class _GridLeader:
         while True:
             revision = await self._replicator.wait_for_revision(reported_revision)
             health = self._replicator.get_health(self._services.node_name)
+            if self._inputs.late_plans.is_running:  # Its end is no revision, so the next iteration must not wait.
+                revision, health = None, replace(health, is_settled=False)
             with suppress(EtcdError):
                 if health != reported_health:
                     await put_health(self._services.etcd, self._leadership, health)

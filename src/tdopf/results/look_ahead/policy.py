@@ -3,6 +3,7 @@
 1. The feeders are reduced. If the last result has not calibrated them, a solve without a plan does.
 2. The plan is solved, and its terms are added to the initial state.
 3. The binding case is solved and verified like any other.
+4. After publication, a large secured plan is screened for the N-1 rows of the next one.
 """
 
 import hashlib
@@ -47,8 +48,15 @@ _WITHHOLDING_PRICE_FRACTION = 0.4  # Of the price of lost load. A plan's opportu
 
 # It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
 PathObserver = Callable[[SolvePath], None]
-# It solves a plan with that pool, calls the second argument between iterations, and returns the plan's warm start.
-LatePlan = Callable[[ScreeningPool, Callable[[], None]], bytes | None]
+
+
+@dataclass(frozen=True, slots=True)
+class LatePlan:
+    """The part of a plan that follows its case, and only improves the next plan's warm start."""
+
+    replaced: bytes | None  # The warm start in its case's ``PlanState``. A case with another one ignores this plan.
+    # It screens with that pool, calls the second argument between iterations, and returns the new warm start.
+    finish: Callable[[ScreeningPool, Callable[[], None]], bytes | None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,10 +96,10 @@ class CaseExecutor(Protocol):
         """Return whether ``error`` says nothing about the case, which will be started again."""
 
     def finish_plan_later(self, plan: LatePlan) -> None:
-        """Call ``plan`` once this case has ended, if there is a next case to gain from it."""
+        """Finish ``plan`` once this case has ended, if there is a next case to gain from it."""
 
-    async def take_late_warm_start(self) -> bytes | None:
-        """Wait for the plan of an earlier ``finish_plan_later``, if there is one."""
+    async def take_late_warm_start(self, replaced: bytes | None) -> bytes | None:
+        """Wait for the plan of an earlier ``finish_plan_later``, if there is one with that ``replaced``."""
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> Sequence[ReducedFeeder]: ...
 
@@ -172,13 +180,15 @@ class _Planner:
                 budget.compute_plan_timeout(self._solve_seconds) - self._get_elapsed_seconds()
             ):
                 exact = await self._reduce_feeders() if self._case.header.feeder_names else None
-                self._warm_start = await executor.take_late_warm_start() or self._warm_start
+                self._warm_start = await executor.take_late_warm_start(self._warm_start) or self._warm_start
                 horizon, plan = await executor.compute(partial(self._solve_plan, exact))
         except (TimeoutError, _LatePlanError):
             if self._horizon:
-                executor.finish_plan_later(partial(self._finish_late_plan, self._horizon))
+                executor.finish_plan_later(LatePlan(self._warm_start, partial(self._finish_late_plan, self._horizon)))
             raise self._create_late_error() from None
         self._warm_start = plan.warm_start
+        if plan.refit_rows:
+            executor.finish_plan_later(LatePlan(plan.warm_start, partial(self._screen_plan, plan)))
         try:
             return await self._apply_plan(horizon, plan)
         except SolveError as error:
@@ -266,14 +276,21 @@ class _Planner:
     ) -> bytes | None:
         check_continuation()
         plan = self._solve_horizon(horizon, pool, check_continuation)
-        return plan.warm_start if isinstance(plan, Plan) else None
+        return self._screen_plan(plan, pool, check_continuation) if isinstance(plan, Plan) else None
+
+    def _screen_plan(self, plan: Plan, pool: ScreeningPool, check_continuation: Callable[[], None]) -> bytes:
+        check_continuation()
+        return plan.refit_rows(self._create_screenings(pool)) if plan.refit_rows else plan.warm_start
+
+    def _create_screenings(self, pool: ScreeningPool) -> list[CaseScreening]:
+        header, forecast = self._case.header, self._case.forecast
+        policy = header.settings.security
+        return [CaseScreening(header, each, policy, pool) for each in (forecast, *forecast.advisory) if policy]
 
     def _solve_horizon(
         self, horizon: Horizon, pool: ScreeningPool, check_continuation: Callable[[], None]
     ) -> Plan | PlanFailure:
-        header, forecast, screenings = self._case.header, self._case.forecast, None
-        if policy := header.settings.security:
-            screenings = [CaseScreening(header, each, policy, pool) for each in (forecast, *forecast.advisory)]
+        screenings = self._create_screenings(pool)
         return solve_plan(
             horizon, self._warm_start, security=screenings, observe_iteration=lambda _: check_continuation()
         )

@@ -17,9 +17,9 @@ from tdopf.solver.master.recovery import choose_cost_weight
 from tdopf.solver.master.run import Run, complete_run
 from tdopf.solver.master.security import SecurityPasses
 from tdopf.solver.master.security_fitting import cover_violations
-from tdopf.solver.master.security_warm_start import detach_rows
+from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows, detach_rows
 from tdopf.solver.master.shortage import choose_shortage_weight
-from tdopf.solver.master.warm_start import decode_warm_start, has_stored_shortage, start_warm
+from tdopf.solver.master.warm_start import decode_warm_start, encode_warm_start, has_stored_shortage, start_warm
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
@@ -53,6 +53,7 @@ class Solution(NamedTuple):
     iterate: CoupledIterate
     run: Run
     passes: SecurityPasses | None
+    carried: CarriedRows
 
     def get_dispatch(self) -> FloatArray:
         """Return P in per unit, [interval, row of an island's formulation]."""
@@ -62,6 +63,26 @@ class Solution(NamedTuple):
         """Return the MW that each interval sheds."""
         solution = build_solution(self.iterate.problem, self.iterate.master, np.empty(0), np.empty(0))
         return sum_shed_load(solution, self.model.interval_count)
+
+    def has_final_passes(self) -> bool:
+        """Return whether a screening can change this solution, and not only the next plan's rows."""
+        return bool(self.passes and self.iterate.options.security.final_pass_limit)
+
+    def encode_warm_start(self) -> bytes:
+        """With final passes, call this after them. Otherwise the warm start keeps the rows of this run."""
+        warm_start = encode_warm_start(self.iterate.problem, self.iterate.master)
+        if not self.passes:
+            return warm_start
+        if self.has_final_passes():
+            return self.passes.attach_final_rows(warm_start)
+        return attach_rows(warm_start, self.carried)
+
+    def refit_rows(self, security: Sequence[SecurityTask]) -> bytes:
+        """Screen a solution without final passes, and return its warm start with the rows of that screening."""
+        iterate = self.iterate
+        passes = SecurityPasses(HorizonScreening(self.model, security), iterate.options.security, self.carried)
+        passes.finish_run(iterate, self.run)
+        return passes.attach_final_rows(encode_warm_start(iterate.problem, iterate.master))
 
 
 class RunInputs(NamedTuple):
@@ -112,7 +133,7 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
 
     run = Run(iterate.options, [], model.shortage, inputs.observe, False, revise_problem)
     complete_run(iterate, run)
-    return Solution(model, iterate, run, passes)
+    return Solution(model, iterate, run, passes, carried)
 
 
 def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
@@ -127,7 +148,7 @@ def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
 
 
 def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, is_secured: bool) -> SolverOptions:
-    """A large warm plan is screened once, after its run. The next case's plan has the corrected rows.
+    """A large warm plan is screened only by ``Solution.refit_rows``. The next case's plan has the corrected rows.
 
     Any other large run converges before its first pass, so that a deadline during the passes leaves a plan and rows.
     """

@@ -11,7 +11,6 @@ from tdopf.model.security_task import SecurityTask
 from tdopf.solver.interface import ConvergenceError, IterationReport, SolveError
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.path import Outcome, SolvePath
-from tdopf.solver.master.warm_start import encode_warm_start
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.plan import crossing
 from tdopf.solver.plan.crossing import CrossingState, PlannedInterval, Target
@@ -88,12 +87,16 @@ class _PlanSolve:
         if not solution:
             stages = tuple(map(str, path.entries))
             return PlanFailure(PlanFailureCause.NOT_CONVERGED, self._reason, path.iteration_count, stages)
-        model, iterate, run, passes = solution
-        if passes:
-            passes.finish_run(iterate, run._replace(observe=self._observe_pass))
-        warm_start = encode_warm_start(iterate.problem, iterate.master)
-        warm_start = passes.attach_final_rows(warm_start) if passes else warm_start
-        return build_plan(model, iterate.point, path, self._state.encode_state() + warm_start)
+        return self._complete_plan(solution)
+
+    def _complete_plan(self, solution: Solution) -> Plan:
+        iterate, passes, state = solution.iterate, solution.passes, self._state.encode_state()
+        if passes and solution.has_final_passes():
+            passes.finish_run(iterate, solution.run._replace(observe=self._observe_pass))
+        plan = build_plan(solution.model, iterate.point, self._path, state + solution.encode_warm_start())
+        if not passes or solution.has_final_passes():
+            return plan
+        return replace(plan, refit_rows=lambda security: state + solution.refit_rows(security))
 
     def _observe_iteration(self, report: IterationReport) -> None:
         if self._observer:

@@ -148,8 +148,8 @@ class ClusterExecutor:
             pool = ClusterScreeningPool(services.membership, get_work_class())
             late_plans.start_plan(services.background, plan, pool, partial(services.priority.must_pause, self._case))
 
-    async def take_late_warm_start(self) -> bytes | None:
-        return await self._late_plans.take_warm_start() if self._late_plans else None
+    async def take_late_warm_start(self, replaced: bytes | None) -> bytes | None:
+        return await self._late_plans.take_warm_start(replaced) if self._late_plans else None
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
         async with self._open_pool(overrides) as pool:

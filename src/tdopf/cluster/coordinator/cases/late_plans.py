@@ -1,4 +1,7 @@
-"""Finishes a plan that was late for its forecast. Without its warm start, each later plan would be late too."""
+"""Finishes a plan after its forecast: the screening for the next plan's N-1 rows, or all of a plan that was late.
+
+Without the warm start of a late plan, each later one would be late too.
+"""
 
 import asyncio
 import time
@@ -19,20 +22,29 @@ class LatePlanRunner:
     def __init__(self) -> None:
         self.is_paused = False  # Set while a binding solve needs the processors.
         self._task: asyncio.Future[bytes | None] | None = None
+        self._replaced: bytes | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return bool(self._task and not self._task.done())
 
     def start_plan(
         self, background: BackgroundTasks, plan: LatePlan, pool: ClusterScreeningPool, must_pause: Callable[[], bool]
     ) -> None:
         """``pool`` is closed afterwards. Any thread may call ``must_pause``."""
-        self._task = background.start(self._finish_plan(plan, pool, must_pause))
+        if self._task:
+            self._task.cancel()
+        self._task, self._replaced = background.start(self._finish_plan(plan, pool, must_pause)), plan.replaced
 
-    async def take_warm_start(self) -> bytes | None:
-        """Wait for the plan, if there is one. Cancelling this leaves it running."""
+    async def take_warm_start(self, replaced: bytes | None) -> bytes | None:
+        """Wait for the plan, if there is one that improves ``replaced``. Cancelling this leaves it running."""
         if (task := self._task) is None:
             return None
+        if replaced != self._replaced:
+            task.cancel()
         await asyncio.wait([task])
-        self._task = None
-        return None if task.cancelled() or task.exception() else task.result()
+        is_current, self._task, self._replaced = replaced == self._replaced, None, None
+        return task.result() if is_current and not (task.cancelled() or task.exception()) else None
 
     async def _finish_plan(
         self, plan: LatePlan, pool: ClusterScreeningPool, must_pause: Callable[[], bool]
@@ -47,6 +59,7 @@ class LatePlanRunner:
 
         try:
             with closing(pool):
-                return await asyncio.wait_for(asyncio.to_thread(plan, pool, check_continuation), _TIMEOUT_SECONDS)
+                async with asyncio.timeout(_TIMEOUT_SECONDS):
+                    return await asyncio.to_thread(plan.finish, pool, check_continuation)
         finally:
             is_running = False

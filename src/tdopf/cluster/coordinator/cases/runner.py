@@ -155,7 +155,7 @@ class CaseRunner:
             plan_state = await execute_case(
                 executor, model.index, loaded.forecast, initial_state, identity, previous, budget
             )
-        await self._commit_result(executor, plan_state)
+            await self._commit_result(executor, plan_state)
 
     async def _mark_solving(self) -> tuple[BlobRef | None, InitialState | None]:
         """Record the start of the case, and return its initial state."""
