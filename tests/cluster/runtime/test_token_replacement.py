@@ -7,14 +7,13 @@ import pytest
 from tdopf.cluster.config import layout
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement, set_token_replacement
-from tdopf.cluster.transport.method import RemoteError, UnavailableError
+from tdopf.cluster.transport.method import UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from testbed.deployment import create_loopback_host
 
 pytestmark = pytest.mark.anyio
 
 UNREACHABLE = UnavailableError("no reply")
-EARLIER_RELEASE = RemoteError("NotImplementedError", "unknown method")
 
 
 def create_context(replies):
@@ -39,7 +38,6 @@ def create_context(replies):
         ([False, True, True], True),
         ([True, False, False], False),
         ([False, False, UNREACHABLE], False),
-        ([False, EARLIER_RELEASE, UNREACHABLE], False),
     ],
 )
 async def test_replacement_is_pending_unless_a_majority_lacks_the_record(replies, expected):

@@ -19,7 +19,6 @@ from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.formats.codec import encode_value
 from tdopf.model.errors import InputError
 from testbed.cluster import start_cluster, wait_until_async
-from testbed.deployment import start_deployment
 from tests.cluster.conftest import FREQUENT_REPAIR
 
 pytestmark = pytest.mark.anyio
@@ -90,14 +89,6 @@ def test_groups_are_added_on_the_emptiest_hosts_and_keep_their_nodes():
     for updated in (initial, layout.replace_nodes(config, swapped)):
         with pytest.raises(InputError, match="not removed or renamed"):
             check_transition(config, updated)
-
-
-def test_first_group_requires_every_host_to_confirm_its_release(tmp_path):
-    with start_deployment(tmp_path, "abcd", roles=[Role.STORAGE]) as cluster:
-        cluster.get_host("c").stop()
-        with pytest.raises(InputError, match=r"hosts c.* are unreachable, or run a tdopf release without"):
-            cluster.run(lambda context: add_storage_group(context, ["a", "b", "d"]))
-        assert len(cluster.config.storage_groups) == 1
 
 
 async def test_writer_connects_to_its_own_group_before_any_write(context):

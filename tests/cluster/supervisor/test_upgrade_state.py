@@ -54,13 +54,13 @@ def test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded(tmp
         for name in "abc":
             cluster.start_host(name)
         cluster.wait_until_ready()
-        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/1"])
+        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/2"])
         ref = cluster.run(lambda context: context.blobs.put(b"data"))
-        assert read_blob("tdopf/1") == read_blob("tdopf/2") == b"data"
+        assert read_blob("tdopf/2") == b"data"
 
         for name in "abc":
             cluster.get_host(name).directory.raise_common_format_version(4)
-        with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
+        with pytest.raises(StorageUnavailableError, match="another tdopf version"):
             read_blob("tdopf/1")
         assert read_blob("tdopf/2") == b"data"
 
@@ -81,11 +81,9 @@ def test_upgraded_hosts_adopt_no_configuration_from_an_earlier_release(tmp_path,
         # A supervisor would complete a proposal that it has voted for.
         predecessor = replace(cluster.config, revision=2)
         request = VoteRequest(predecessor, 1, replace(predecessor, revision=3))
-        for protocol_name in ("tdopf/1", "tdopf/2"):
-            monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", [protocol_name])
-            assert send_revision(3) == ["a", "b", "c"]
-            with pytest.raises(RemoteError, match="upgrade the caller's tdopf"):
-                cluster.run(
-                    lambda context: context.rpc.call(predecessor.hosts[0].address, REQUEST_VOTE, request, timeout=60)
-                )
+        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/2"])
+        assert send_revision(3) == ["a", "b", "c"]
+        address = predecessor.hosts[0].address
+        with pytest.raises(RemoteError, match="upgrade the caller's tdopf"):
+            cluster.run(lambda context: context.rpc.call(address, REQUEST_VOTE, request, timeout=60))
         assert [cluster.get_host(name).config.revision for name in "abc"] == [2] * 3

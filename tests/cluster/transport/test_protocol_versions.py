@@ -4,16 +4,11 @@ import pytest
 from msgspec import defstruct, inspect
 
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
-from tdopf.cluster.transport.versions import (
-    OLDEST_PROTOCOL_VERSION,
-    PROTOCOL_NAMES,
-    PROTOCOL_VERSION,
-    SUPERSEDING_FORMAT_VERSIONS,
-)
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES, PROTOCOL_VERSION, SUPERSEDING_FORMAT_VERSIONS
 from tests.support.protocol_schema import SCHEMA_DIRECTORY, describe_methods, describe_type, is_compatible
 
 
-@pytest.mark.parametrize("version", range(OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION + 1))
+@pytest.mark.parametrize("version", [PROTOCOL_VERSION - 1, PROTOCOL_VERSION])
 def test_every_call_of_a_supported_protocol_version_is_still_served_compatibly(version):
     recorded, current = json.loads((SCHEMA_DIRECTORY / f"{version}.json").read_text()), describe_methods()
     if version == 2:  # This optional field had a value only on a cluster's single host, whose nodes share one release.

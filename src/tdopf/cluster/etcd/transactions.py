@@ -34,8 +34,8 @@ WRITE_HEDGE_SECONDS = 0.3
 _DISTANT_READ_SECONDS = 0.03
 NO_OP_WRITE = Delete("etcd/absent")
 
-# Repeats a read on the host of the member at the address. None means that the member's own answer applies.
-ReadForwarder = Callable[[Address, ReadTransaction], Awaitable[TransactionResult | None]]
+# Repeats a read on the host of the member at the address.
+ReadForwarder = Callable[[Address, ReadTransaction], Awaitable[TransactionResult]]
 
 
 class TransactionSender:
@@ -140,8 +140,7 @@ class TransactionSender:
                     is_minority = len(agreed) < compute_majority(member_count)
                     if is_minority and self._forward_read:
                         read = ReadTransaction(list(comparisons), _select_gets(success), _select_gets(failure))
-                        if result := await self._forward_read(next(iter(agreed)), read):
-                            return result
+                        return await self._forward_read(next(iter(agreed)), read)
                     # A member that has skipped a transaction reports too low a revision.
                     return decode_transaction(response, revision or max(list_revisions(agreed)))
                 if not revision:

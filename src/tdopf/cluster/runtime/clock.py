@@ -53,7 +53,7 @@ class ClockState(msgspec.Struct, frozen=True):
     host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
     known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
     peer_lead_seconds: float = 0.0  # How far the peers' latest time was ahead of ``offset``, when any last answered.
-    sent_at: float | None = None  # On the sender's monotonic clock. Directory version 3 does not send it.
+    sent_at: float | None = None  # On the sender's monotonic clock.
     compared_at: float | None = None  # Likewise: when the comparison of the clocks began.
     gaps: tuple[TimeRange, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
 

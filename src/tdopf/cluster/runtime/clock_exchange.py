@@ -120,7 +120,7 @@ async def fetch_clock_state(context: ClusterContext) -> None:
             host = context.config.get_host(context.directory.read_host_name())
             start_time = time.monotonic()
             state = await context.rpc.call(host.address, GET_CLOCK_STATE, None, timeout=2 * _TIMEOUT_SECONDS)
-            if state.sent_at is None or start_time <= state.sent_at <= time.monotonic():
+            if state.sent_at is not None and start_time <= state.sent_at <= time.monotonic():
                 CLUSTER_CLOCK.state = state
                 return
         await asyncio.sleep(_RETRY_SECONDS)

@@ -7,7 +7,7 @@ from types import NoneType
 from tdopf.cluster.config.schema import HostConfig, Role, compute_majority
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.transport.method import Method, RpcError, UnavailableError, is_remote_error
+from tdopf.cluster.transport.method import Method, RpcError, UnavailableError
 
 # While a replacement is pending, a host starts no gateway and accepts no token. That state survives a restart.
 GET_TOKEN_REPLACEMENT = Method("supervisor.get_token_replacement", NoneType, bool)
@@ -37,11 +37,8 @@ async def is_etcd_awaiting_token_replacement(context: ClusterContext) -> bool:
     calls = [context.rpc.call(each, GET_TOKEN_REPLACEMENT, None, timeout=_READ_TIMEOUT_SECONDS) for each in addresses]
     replies = list[bool]()
     for call in asyncio.as_completed(calls):
-        try:
+        with suppress(RpcError):
             replies.append(await call)
-        except RpcError as error:
-            if is_remote_error(error, NotImplementedError):  # A host of directory version 3.
-                replies.append(False)
         if replies.count(False) >= compute_majority(len(calls)):
             return False
     if not any(replies):
@@ -66,14 +63,9 @@ async def set_token_replacement(context: ClusterContext, *, is_pending: bool) ->
     reached_names = set[str]()
 
     async def call_supervisor(host: HostConfig) -> None:
-        try:
+        with suppress(UnavailableError):
             await context.rpc.call(host.address, SET_TOKEN_REPLACEMENT, is_pending, timeout=_UPDATE_TIMEOUT_SECONDS)
-        except UnavailableError:
-            return
-        except RpcError as error:
-            if not is_remote_error(error, NotImplementedError):  # A host of directory version 3 must not block it.
-                raise
-        reached_names.add(host.name)
+            reached_names.add(host.name)
 
     await asyncio.gather(*map(call_supervisor, context.config.hosts))
     members = context.config.get_nodes(Role.ETCD)

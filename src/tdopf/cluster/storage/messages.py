@@ -88,7 +88,7 @@ class ReadReply(msgspec.Struct, frozen=True):
 class LocateReply(msgspec.Struct, frozen=True):
     held_indices: list[int]  # In the request.
     group_count: int  # A reader that knows fewer groups cannot conclude that a blob is lost.
-    # The node's own group, in its configuration. A node of directory version 3 sends neither field.
+    # The node's own group, in its configuration.
     config_revision: int = 0
     replicas: tuple[Address, ...] = ()
     machine: MachineView = MachineView()

@@ -156,7 +156,7 @@ class Repairer:
         if self.has_copied_blobs or self._has_own_blobs:
             return set(self._get_peers())
         replies = await self._rpc.gather_replies(self._get_peers(), LOCATE_BLOBS, [], REQUEST_TIMEOUT_SECONDS)
-        informed = {peer for peer, reply in replies.items() if own_address in reply.replicas or not reply.replicas}
+        informed = {peer for peer, reply in replies.items() if own_address in reply.replicas}
         return informed - select_retired({peer: reply.machine for peer, reply in replies.items()})
 
     async def _find_missing_blobs(self, peers: list[Address]) -> tuple[set[Address], bool]:

@@ -1,6 +1,5 @@
 """Changing the configuration. A change starts from the supervisors' configuration, never from the caller's file."""
 
-import asyncio
 import logging
 from collections.abc import Callable
 
@@ -12,9 +11,8 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import DEFAULT_SITE, ClusterConfig, Role
 from tdopf.cluster.runtime.clock_exchange import fetch_single_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION, confirm_upgrade
+from tdopf.cluster.runtime.upgrade import confirm_upgrade
 from tdopf.cluster.supervisor.config_exchange import (
-    PROBE_TIMEOUT_SECONDS,
     fetch_newest_config,
     pull_config,
     send_config,
@@ -46,8 +44,6 @@ async def update_config(
     current = await pull_config(context)
     updated = replace(change(current), revision=current.revision + 1)
     await validate_successor(current, updated)
-    if len(current.storage_groups) == 1 < len(updated.storage_groups):
-        await _require_upgraded_hosts(context, current)
     if _has_sites(updated) and not _has_sites(current) and not await confirm_upgrade(context):
         raise InputError("an earlier tdopf release cannot read a site or a witness: start and upgrade every host first")
     if len(updated.hosts) > 1 and current.get_nodes(Role.ETCD) and current.get_nodes(Role.STORAGE):
@@ -111,16 +107,3 @@ async def _store_single_clock_gaps(context: ClusterContext) -> None:
         store = GridStore(context.etcd, context.blobs)
         for grid in await store.read_all_grids():
             await store.update_grid(grid.id, lambda record: Change(record_clock_gaps(record, history.gaps)))
-
-
-async def _require_upgraded_hosts(context: ClusterContext, config: ClusterConfig) -> None:
-    """A release that lacks ``GET_FORMAT_VERSION`` reads only the first storage group."""
-    calls = [
-        context.rpc.call(host.address, GET_FORMAT_VERSION, None, timeout=PROBE_TIMEOUT_SECONDS) for host in config.hosts
-    ]
-    replies = await asyncio.gather(*calls, return_exceptions=True)
-    if names := [host.name for host, reply in zip(config.hosts, replies, strict=True) if not isinstance(reply, int)]:
-        raise InputError(
-            f"hosts {', '.join(names)} are unreachable, or run a tdopf release without storage groups: "
-            "start, upgrade or remove them before adding the first group"
-        )

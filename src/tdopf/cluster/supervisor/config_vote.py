@@ -15,7 +15,7 @@ from tdopf.cluster.config.schema import ClusterConfig, HostConfig, compute_major
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, VALIDATION_TIMEOUT_SECONDS
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, REQUEST_VOTE, ClusterError, Vote, VoteRequest
-from tdopf.cluster.transport.method import RemoteError, RpcError
+from tdopf.cluster.transport.method import RpcError
 
 _MAX_BALLOT_COUNT = 10
 _MAX_RETRY_DELAY_SECONDS = 0.2
@@ -85,19 +85,12 @@ async def request_votes(
     """Return the votes by host name, and an error message for each voter without one."""
     votes, errors = {}, []
 
-    async def request_vote(host: HostConfig) -> Vote:
-        revision = await context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
-        try:
-            return await context.rpc.call(host.address, REQUEST_VOTE, request, timeout=VALIDATION_TIMEOUT_SECONDS)
-        except RemoteError as error:
-            if error.error_type != NotImplementedError.__name__:
-                raise
-        # A supervisor of directory version 3 cannot vote, and adopts any higher revision.
-        return Vote(revision, is_granted=revision <= request.predecessor.revision)
-
     async def record_vote(host: HostConfig) -> None:
         try:
-            votes[host.name] = await request_vote(host)
+            # The probe fails sooner than the vote if the host is down.
+            await context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
+            vote = context.rpc.call(host.address, REQUEST_VOTE, request, timeout=VALIDATION_TIMEOUT_SECONDS)
+            votes[host.name] = await vote
         except RpcError as error:
             errors.append(f"host {host.name}: {error}")
 

@@ -28,7 +28,7 @@ from tdopf.cluster.supervisor.config_exchange import (
     list_replica_sets,
 )
 from tdopf.cluster.supervisor.messages import CHECK_MOVE_TARGET, GET_CONFIG_REVISION, ClusterError
-from tdopf.cluster.transport.method import RemoteError, RpcError, is_remote_error
+from tdopf.cluster.transport.method import RemoteError, RpcError
 
 _READY_TIMEOUT_SECONDS = 30.0
 _TARGET_TIMEOUT_SECONDS = 300.0  # The host may have to download etcd.
@@ -114,8 +114,7 @@ async def _find_target_problem(context: ClusterContext, updated: ClusterConfig, 
         await context.rpc.call(target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
         await context.rpc.call(target.address, CHECK_MOVE_TARGET, node, timeout=_TARGET_TIMEOUT_SECONDS)
     except RemoteError as error:
-        if not is_remote_error(error, NotImplementedError):  # A host of directory version 3.
-            return f"host {target.name} cannot run it: {error.message}"
+        return f"host {target.name} cannot run it: {error.message}"
     except RpcError as error:
         return f"the supervisor of host {target.name} is not reachable: {error}"
     return None

@@ -11,10 +11,9 @@ import tdopf
 # The calls between any two nodes. Each tdopf version also speaks its predecessor's protocol, so that hosts can be
 # upgraded one at a time. Peers agree on the protocol in the TLS handshake, by ALPN.
 PROTOCOL_VERSION = 3
-OLDEST_PROTOCOL_VERSION = 1
-PROTOCOL_NAMES = [f"tdopf/{version}" for version in range(PROTOCOL_VERSION, OLDEST_PROTOCOL_VERSION - 1, -1)]
+PROTOCOL_NAMES = [f"tdopf/{PROTOCOL_VERSION}", f"tdopf/{PROTOCOL_VERSION - 1}"]
 # By earlier protocol: the first data directory version that the releases which speak no later protocol cannot open.
-SUPERSEDING_FORMAT_VERSIONS = {"tdopf/1": 4, "tdopf/2": 5}
+SUPERSEDING_FORMAT_VERSIONS = {"tdopf/2": 5}
 
 
 def _compute_build_id() -> str:
