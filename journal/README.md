@@ -172,6 +172,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Full-scale measurements of N-1 security and the faster solver](measurements/one-run-at-full-scale.md)
 - [Where a feeder's interval goes](measurements/feeder-profile.md)
 - [Where the time goes](measurements/time-breakdown.md)
+- [The secure day on many machines](measurements/secure-day-on-many-machines.md)
 
 ## Bugs found in 7f6e97a7
 

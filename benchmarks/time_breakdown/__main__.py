@@ -30,7 +30,7 @@ from benchmarks.time_breakdown.spans import read_spans, truncate_logs
 from benchmarks.time_breakdown.workload import (
     add_workload_arguments,
     count_buses,
-    map_worker_addresses,
+    map_node_addresses,
     solve_forecasts,
 )
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -42,14 +42,14 @@ class TracedDriver:
 
     def __init__(self, driver: cluster.ClusterDriver, breakdown: Breakdown) -> None:
         self._driver, self._breakdown, self._directory = driver, breakdown, ClusterDirectory(driver.data_directory)
-        self._workers = map_worker_addresses(self._directory.read_config())
+        self._nodes = map_node_addresses(self._directory.read_config())
 
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
         truncate_logs(self._directory.log_directory.glob("*.log"))
         outcome = self._driver.solve_forecast(table, forecast_time)
         if outcome.files:
             spans, window = read_spans(self._directory.log_directory.glob("*.log")), Window.from_outcome(outcome)
-            self._breakdown.add_forecast(Timeline(spans, self._workers, window.start, window.end), window)
+            self._breakdown.add_forecast(Timeline(spans, self._nodes, window.start, window.end), window)
         return outcome
 
 

@@ -4,10 +4,11 @@ import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 
 from benchmarks.time_breakdown.spans import Span, measure_union, merge_intervals
+from tdopf.cluster.config.schema import Role
 
 STATES = ("compute", "core", "send", "disk", "workers", "serial")
 CAUSES = ("work", "item", "core", "late")
@@ -42,9 +43,9 @@ class Segment:
 
 
 class Timeline:
-    """``workers`` maps addresses, as in the spans of calls, to names."""
+    """``nodes`` maps addresses, as in the spans of calls, to names."""
 
-    def __init__(self, spans: Sequence[Span], workers: Mapping[str, str], start: float, end: float) -> None:
+    def __init__(self, spans: Sequence[Span], nodes: Mapping[str, str], start: float, end: float) -> None:
         self._start, self._end = start, end
         self.spans: dict[str, list[Span]] = defaultdict(list)
         self._calls: dict[str, list[Span]] = defaultdict(list)
@@ -52,8 +53,12 @@ class Timeline:
         for span in sorted(spans, key=lambda span: span.start):
             if span.measure_overlap(start, end):
                 self.spans[span.kind].append(span)
+        self._relayed: dict[str, list[Span]] = defaultdict(list)  # By node: the calls to it, as sent and as served.
+        for span in self.spans["call"] + self.spans["serve"]:
+            self._relayed[nodes[span.get_address()] if span.kind == "call" else span.process].append(span)
         for span in self.spans["call"]:
-            self._calls[workers[span.get_address()]].append(span)
+            if (node := nodes[span.get_address()]).startswith(Role.WORKER):
+                self._calls[node].append(self._add_relay_time(span))
         for span in self.spans["compute"]:
             self._runs[span.process].append(span)
         self._workers = list(self._calls)
@@ -83,6 +88,16 @@ class Timeline:
                 total += count if span.fields["operation"] in ("START", "RESTART") else max(count - last, 0.0)
                 last = count
         return total
+
+    def _add_relay_time(self, call: Span) -> Span:
+        """Extend a relay's call to a worker by the time from the coordinator to that relay, and back."""
+        if not call.process.startswith(Role.RELAY):
+            return call
+        served = [span for span in self._relayed[call.process] if span.kind == "serve" and span.start <= call.start]
+        for outer in self._relayed[call.process] if served else ():
+            if outer.kind == "call" and outer.fields["call_id"] == served[-1].fields["call_id"]:
+                return replace(call, start=outer.start, end=call.end + outer.end - served[-1].end)
+        return call
 
     def _divide_serial_time(self, start: float, end: float) -> list[Segment]:
         phases = self.spans["phase"]

@@ -11,6 +11,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.transport import trace
 
 _MAX_CLOCK_OFFSET_SECONDS = 1.0
@@ -48,16 +49,16 @@ def read_spans(paths: Iterable[Path]) -> list[Span]:
 
 
 def measure_clock_offsets(
-    spans: Sequence[Span], workers: Mapping[str, str], hosts: Mapping[str, str]
+    spans: Sequence[Span], nodes: Mapping[str, str], hosts: Mapping[str, str]
 ) -> dict[str, float]:
     """Return by how much each host's clock is ahead of the coordinator's, if a call takes as long in each direction.
 
-    ``workers`` maps addresses to names, and ``hosts`` maps the names of nodes to those of their hosts.
+    ``nodes`` maps addresses to names, and ``hosts`` maps the names of nodes to those of their hosts.
     """
     served = {(span.process, span.fields["call_id"]): span for span in spans if span.kind == "serve"}
     samples = defaultdict(list)
-    for call in (span for span in spans if span.kind == "call"):
-        if span := served.get((workers[call.get_address()], call.fields["call_id"])):
+    for call in (span for span in spans if span.kind == "call" and not span.process.startswith(Role.RELAY)):
+        if span := served.get((nodes[call.get_address()], call.fields["call_id"])):
             offset = (span.start - call.start + span.end - call.end) / 2
             if abs(offset) < _MAX_CLOCK_OFFSET_SECONDS:  # Otherwise the call was on another connection.
                 samples[hosts[span.process]].append(offset)

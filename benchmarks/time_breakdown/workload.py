@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.real_day.__main__ import parse_hours, run_intervals
-from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from testbed.real_day.forecasts import RealDay
@@ -23,8 +23,8 @@ def count_buses(grid_directory: Path) -> int:
     return len(read_grid_definition(grid_directory).header.transmission.buses.number)
 
 
-def map_worker_addresses(config: ClusterConfig) -> dict[str, str]:
-    return {str(node.address): node.name for node in config.get_nodes(Role.WORKER)}
+def map_node_addresses(config: ClusterConfig) -> dict[str, str]:
+    return {str(node.address): node.name for node in config.nodes}
 
 
 def solve_forecasts(driver: Any, options: argparse.Namespace) -> Iterator[float]:

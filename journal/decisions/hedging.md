@@ -114,3 +114,27 @@ older one. It cannot replay the primary's requests from that, and the round wait
 
 With 400 feeders and six workers on a loaded machine, the paused forecast took 4.2, 5.5 and 4.9 s longer than the preceding
 fault-free one at 2ed56e9, and 1.4, 1.1 and 0.5 s longer at 18bac7c. Most of what remains is the repeated part of the solve.
+
+## A slow leader
+
+On 128 cores without relays, a forecast [sent up to 1,959 hedged requests](../measurements/time-breakdown.md#several-machines). The feeders of one late machine have their standbys on nearly every
+other worker, and the leader encodes a history for each on its event loop. That took longer than the delay that it was to avoid, and made the next replies late.
+
+| Option | Verdict |
+|---|---|
+| Encode the histories on a thread | Not built: it shares the GIL, and the standbys would still replay the solve for nothing |
+| Give a worker's feeders few standbys | Not built: a lost worker would double the load of those few |
+| A fixed budget of hedges per round | Not built: a lost machine needs all of its hedges at once |
+| **Wait until the delay exceeds the leader's own time for the hedges** | Chosen. Waiting and hedging then cost at most about twice the better of the two. The time is the attempt's mean per history, which the setups give before any hedge. A failed request or a silent machine is still hedged at once |
+
+The simulation has 128 workers on 16 machines, 1,200 feeders and 15 rounds. A history takes the leader 2 ms, or 10 ms if it is slow; these are assumed, not measured. Virtual seconds per solve, and hedged requests:
+
+| Fault | Leader | Without relays: before; after | With relays: before; after |
+|---|---|---|---|
+| In each round, one machine pauses for 0.15 s | Normal | 3.8 (907); 2.8 (81) | 2.9 (0); 2.9 (0) |
+| The same for 0.28 s | Normal | 4.1 (1,721); **5.7** (907) | 5.7 (925); 4.2 (0) |
+| The same for 0.28 s | Slow | 13.4 (936); 5.5 (0) | 13.1 (908); 4.4 (0) |
+| One worker pauses for good | Normal | 1.03; 1.05 | 1.23; 1.26 |
+| One worker pauses for good | Slow | 2.96; 3.05 | 1.61; 1.69 |
+
+The one clear loss is the rule's worst case: a pause that ends just after the wait. Relays did not prevent the flood, as the known issue had claimed.

@@ -2,6 +2,7 @@
 
 import logging
 import time
+from dataclasses import replace
 
 import pytest
 
@@ -41,6 +42,17 @@ def test_segments_account_for_the_whole_latency():
     assert steps.state_seconds == pytest.approx({"compute": 1.55, "core": 0.25, "send": 0.2, "workers": 1.0})
     assert steps.cause_seconds == pytest.approx({"work": 0.2, "item": 1.3, "core": 0.5, "late": 0.0})
     assert +publication.state_seconds == pytest.approx({"disk": 0.25, "serial": 0.75})
+
+
+def test_relayed_request_lasts_from_the_coordinator_and_back():
+    relayed = [replace(span, process="relay-0") if span.kind == "call" else span for span in SPANS]
+    relayed = [shift_span(span, 0.25) if span.kind in ("call", "serve", "compute") else span for span in relayed]
+    relayed += [
+        Span("call", "coordinator-0", 1.0, 4.5, {"method": "relay.relay_work", "address": ["host", 2], "call_id": 3}),
+        Span("serve", "relay-0", 1.25, 4.25, {"call_id": 3}),
+    ]
+    steps = Timeline(relayed, WORKERS | {"host:2": "relay-0"}, 0.0, 6.0).list_segments()[2]
+    assert steps.request_seconds == [1.5, 3.5]
 
 
 def test_calls_reveal_the_offset_of_a_clock():

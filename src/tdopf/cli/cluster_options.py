@@ -58,7 +58,7 @@ relays_option = click.option(
     "--relays/--no-relays",
     "use_relays",
     default=None,
-    help="Run one relay per failure domain, for the setting coordinator.use_relays.  [default: above 64 workers]",
+    help="Run one relay per failure domain; sets coordinator.use_relays.  [default: above 64 workers]",
 )
 
 

@@ -53,6 +53,14 @@ def test_gateways_off_loopback_use_https():
     assert plan_hosts().get_gateway_urls() == [f"https://{name}.example:443" for name in "dcba"]
 
 
+def test_large_cluster_without_relays_gets_none_until_they_are_requested():
+    config = layout.assign_relays(plan_hosts(), use_relays=False)
+    config = layout.add_host(config, layout.parse_host("e=e.example"), 100)
+    assert not layout.assign_relays(layout.scale_workers(config, "a", 50)).get_nodes(Role.RELAY)
+    config = layout.assign_relays(config, use_relays=True)
+    assert len(config.get_nodes(Role.RELAY)) == 5 and config.settings == {"coordinator": {"use_relays": True}}
+
+
 def test_thousand_workers_get_distinct_ports_and_a_relay_per_host():
     config = plan_hosts(workers_per_host=250)
     assert len({worker.address for worker in config.get_nodes(Role.WORKER)}) == 1000

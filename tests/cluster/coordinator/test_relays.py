@@ -1,6 +1,7 @@
 """Rounds through relays, in virtual time."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tdopf.cluster.coordinator.domain_monitor import monitor_domains
+from tdopf.cluster.coordinator.rounds.request_log import RequestLog
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import EXECUTE_WORK, WorkReply, WorkRequest
 from tdopf.cluster.relay.node import merge_replies
@@ -62,6 +64,27 @@ async def test_only_the_faulty_worker_of_a_machine_is_hedged(fault, round_index)
     assert all(audit.used_counts == {audit.tag: 48} for audit in rounds)
     stored_by_hedges = len(attempt.home_batches["worker-0"]) if round_index == 8 else 0
     assert confirmation.used_counts == {confirmation.tag: 48 - stored_by_hedges}
+
+
+@pytest.mark.parametrize("has_relays", [False, True])
+@pytest.mark.parametrize(("pause_seconds", "is_hedged"), [(0.28, False), (60, True)])
+@simulate
+async def test_slow_leader_hedges_only_a_delay_that_exceeds_the_time_for_the_hedges(
+    monkeypatch, has_relays, pause_seconds, is_hedged
+):
+    def build_request_slowly(*arguments, has_history, **options):
+        cluster.loop._selector.now += 0.04 * has_history
+        return build_request(*arguments, has_history=has_history, **options)
+
+    cluster, leader, _ = await start_warm_cluster(
+        worker_count=16, domain_count=4, feeder_count=96, has_relays=has_relays
+    )
+    build_request = RequestLog.build_request
+    monkeypatch.setattr(RequestLog, "build_request", build_request_slowly)
+    pauses = [partial(cluster.pause_worker, name, pause_seconds) for name in ("worker-0", "worker-4")]
+    second = await leader.solve_case(before_round=run_at_round(3, *pauses))
+    assert any(audit.hedged_request_count for audit in second.audits) == is_hedged
+    assert max(audit.seconds for audit in second.audits) < 2  # Virtual time, and less than a heartbeat's timeout.
 
 
 @simulate

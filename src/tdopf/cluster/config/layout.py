@@ -24,11 +24,16 @@ from tdopf.model.errors import InputError
 
 DEFAULT_SUPERVISOR_PORT = 7400
 DEFAULT_GATEWAY_PORT = 7380
-# Above this worker count, relays run by default, so that coordinator.use_relays can be turned on while serving.
-RELAY_WORKER_THRESHOLD = 64
+RELAY_WORKER_THRESHOLD = 64  # Above this worker count, relays run by default.
 REPLICA_COUNTS = (3, 5, 7)
 
 PortFilter = Callable[[Address], bool]
+
+
+class _RelaySetting(msgspec.Struct, frozen=True):
+    """The one field of ``CoordinatorSettings`` that affects the layout."""
+
+    use_relays: bool = True
 
 
 def accept_any_port(_: Address) -> bool:
@@ -126,10 +131,16 @@ def scale_workers(
 def assign_relays(
     config: ClusterConfig, use_relays: bool | None = None, is_port_free: PortFilter = accept_any_port
 ) -> ClusterConfig:
-    """Give every failure domain that has workers one relay, or none. By default, a large cluster has relays."""
+    """Give every failure domain that has workers one relay, or none.
+
+    ``use_relays`` is recorded in ``coordinator.use_relays``. Unless that is off, a large cluster has relays.
+    """
     workers, relays = config.get_nodes(Role.WORKER), config.get_nodes(Role.RELAY)
+    is_enabled = config.get_settings("coordinator", _RelaySetting).use_relays
     if use_relays is None:
-        use_relays = bool(relays) or len(workers) > RELAY_WORKER_THRESHOLD
+        use_relays = bool(relays) or (is_enabled and len(workers) > RELAY_WORKER_THRESHOLD)
+    elif use_relays != is_enabled:
+        config = merge_settings(config, {"coordinator": {"use_relays": use_relays}})
     domain_hosts = {worker.failure_domain: worker.host for worker in workers if use_relays}
     config = remove_nodes(config, {relay.name for relay in relays if relay.failure_domain not in domain_hosts})
     for domain, host_name in domain_hosts.items():

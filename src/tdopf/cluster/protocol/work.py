@@ -169,5 +169,5 @@ EXECUTE_WORK = Method(qualify_with_build("worker.execute_work"), WorkRequest, Wo
 # The worker's CPU time since it received its request as primary in that round; zero if it has received a later one.
 GET_ROUND_CPU_SECONDS = Method(qualify_with_build("worker.get_round_cpu_seconds"), RoundTag, float)
 END_ATTEMPT = Method(qualify_with_build("worker.end_attempt"), CaseTag, NoneType)
-RELAY_WORK = Method(qualify_with_build("relay.relay_work"), RelayRequest, WorkReply)
+RELAY_WORK = Method(qualify_with_build("relay.relay_work"), RelayRequest, WorkReply, is_traced=True)
 RELAY_END_ATTEMPT = Method(qualify_with_build("relay.end_attempt"), tuple[CaseTag, list[Address]], NoneType)

@@ -13,7 +13,7 @@ import numpy as np
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.rounds.audit import RoundAudit
-from tdopf.cluster.coordinator.rounds.relay_groups import Destinations, RelayGroup, RelayPlanner
+from tdopf.cluster.coordinator.rounds.relay_groups import Destinations, RelayPlanner
 from tdopf.cluster.coordinator.rounds.request_log import RequestLog
 from tdopf.cluster.coordinator.rounds.round import (
     AbandonRound,
@@ -49,7 +49,6 @@ from tdopf.cluster.protocol.work import (
     RelayRequest,
     Task,
     WorkReply,
-    WorkRequest,
 )
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.method import EncodedRequest, Method, UnavailableError, is_remote_error
@@ -159,6 +158,7 @@ class Attempt:
         self._scattering: asyncio.Task[None] | None = None
         self._calls: dict[asyncio.Future[WorkReply], SendRequest] = {}
         self._hedged_workers: set[str] = set()
+        self._history_seconds: list[float] = []  # For encoding each request with a history, which the setups are too.
         self._lost_feeders: list[int] = []
         self._started_at = self._loop.time()
         self._delay_seconds: dict[str, float] = defaultdict(float)  # By worker, summed over the rounds.
@@ -187,7 +187,8 @@ class Attempt:
         added_seconds = _SLACK_ROUND_TRIPS * self._round_trip_seconds
         if destinations.groups:
             added_seconds += _RELAYED_SLACK_SECONDS if self._round else _RELAYED_SETUP_SECONDS
-        rules = replace(rules, slack_seconds=rules.slack_seconds + added_seconds)
+        hedge_seconds = sum(self._history_seconds) / max(len(self._history_seconds), 1)
+        rules = replace(rules, slack_seconds=rules.slack_seconds + added_seconds, hedge_seconds=hedge_seconds)
         logic = Round(tag, destinations, len(rows), self._list_replicas, rules, started, _MAX_ROUND_CPU_SECONDS)
         reply_rows = np.empty((len(rows), len(Reply) if isinstance(task, Exchange) else 0))
         active = _ActiveRound(logic, rules, started, task, rows, audit, self._loop.create_future(), reply_rows)
@@ -267,8 +268,8 @@ class Attempt:
 
         def encode_setups(node: str) -> tuple[Method[Any, WorkReply], EncodedRequest[Any]]:
             indices = groups[node].feeder_indices if node in groups else batches[node]
-            request = self._log.build_request(indices, tag, Prepare(), rows, is_hedge=False, has_history=True)
-            return _encode_request(request, groups.get(node))
+            send = SendRequest(node, indices, False, self._started_at, groups.get(node))
+            return self._encode_request(send, tag, Prepare(), rows, has_history=True)
 
         nodes = [] if self._is_closed else [*groups, *batches]
         batch_size = max(_SETUPS_PER_BATCH * len(nodes) // max(len(self._setups), 1), 1)
@@ -370,15 +371,27 @@ class Attempt:
     def _send_request(self, active: _ActiveRound, send: SendRequest) -> None:
         tag, indices = active.logic.tag, send.feeder_indices
         has_history = not send.group and self._log.record_request(send.node, indices, tag, active.task)
-        request = self._log.build_request(
-            indices, tag, active.task, active.rows, is_hedge=send.is_hedge, has_history=has_history
-        )
-        call = self._membership.call_node(send.node, *_encode_request(request, send.group), WORK_TIMEOUT_SECONDS)
+        method, request = self._encode_request(send, tag, active.task, active.rows, has_history=has_history)
+        call = self._membership.call_node(send.node, method, request, WORK_TIMEOUT_SECONDS)
         if send.is_hedge:
             active.audit.hedged_request_count += 1
             self._hedged_workers.add(send.node)
         self._calls[call] = send
         call.add_done_callback(partial(self._finish_call, has_history))
+
+    def _encode_request(
+        self, send: SendRequest, tag: RoundTag, task: Task, rows: FloatArray, *, has_history: bool
+    ) -> tuple[Method[Any, WorkReply], EncodedRequest[Any]]:
+        started, group = self._loop.time(), send.group
+        request = self._log.build_request(
+            send.feeder_indices, tag, task, rows, is_hedge=send.is_hedge, has_history=has_history
+        )
+        method: Method[Any, WorkReply] = RELAY_WORK if group else EXECUTE_WORK
+        body = RelayRequest(request, group.addresses, group.feeder_counts) if group else request
+        encoded = method.encode_request(body)
+        if has_history:
+            self._history_seconds.append(self._loop.time() - started)
+        return method, encoded
 
     def _finish_call(self, has_history: bool, call: asyncio.Future[WorkReply]) -> None:
         """Pass the outcome of any request, however old, to the current round, which discards it if it is stale."""
@@ -411,14 +424,6 @@ class Attempt:
             case [DiscardReply(reason), *_]:
                 active.audit.discarded_counts[reason] += 1
         self._execute_actions(active, actions)
-
-
-def _encode_request(
-    request: WorkRequest, group: RelayGroup | None
-) -> tuple[Method[Any, WorkReply], EncodedRequest[Any]]:
-    if group:
-        return RELAY_WORK, RELAY_WORK.encode_request(RelayRequest(request, group.addresses, group.feeder_counts))
-    return EXECUTE_WORK, EXECUTE_WORK.encode_request(request)
 
 
 def _accept_reply(active: _ActiveRound, accepted: AcceptedReply) -> None:

@@ -17,6 +17,7 @@ from tdopf.model.arrays import BoolArray, IndexArray
 # A request is late after this multiple of the round's median reply time, plus RoundRules.slack_seconds.
 _LATE_MEDIAN_MULTIPLE = 1.75
 _MIN_RECHECK_SECONDS = 0.005
+_MAX_HEDGE_DELAY_SECONDS = 2.0  # RoundRules.hedge_seconds is a measurement, which one stall of the caller can inflate.
 # A worker has this fraction of RoundRules.slack_seconds to report its CPU time.
 _QUERY_SLACK_FRACTION = 0.75
 
@@ -26,6 +27,7 @@ class RoundRules:
     slack_seconds: float
     timeout_seconds: float  # Applies until the median is known, and to hedged requests, which have a log to replay.
     is_divisible: bool = True  # Whether a reply can be used for some of its feeders only.
+    hedge_seconds: float = 0.0  # The caller's own time for one hedged request, during which it reads no reply.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -110,7 +112,8 @@ class Round:
 
     A worker that has more to compute than the others is not late: the CPU time that it reports, up to
     ``max_cpu_seconds``, extends its timeout. A relay's request is never hedged for being late. It is repeated to each
-    of its workers, and only those that still do not answer are.
+    of its workers, and only those that still do not answer are. Late requests are hedged only once they are late by as
+    long as the caller would take to hedge them all, so the slower the caller or the wider the delay, the later that is.
     """
 
     def __init__(
@@ -147,6 +150,7 @@ class Round:
         self._failed: list[SendRequest] = []
         self._silent_workers: frozenset[str] = frozenset()
         self._feeder_count = feeder_count
+        self._worker_count = sum(len(request.workers) for request in requests)
         self._is_waiting = self._mark_feeders(requests)
 
     @property
@@ -219,7 +223,8 @@ class Round:
                     request for request in self._outstanding if request.group and self._is_late(request, now)
                 ]
                 parts = [part for request in late_groups for part in self._split_request(request)]
-                on_time = [request for request in self._outstanding if not self._is_late(request, now)]
+                hedge_at = now - self._estimate_hedging_seconds(now)
+                on_time = [request for request in self._outstanding if not self._is_late(request, hedge_at)]
                 # A standby that has not finished its own share would answer no sooner than the late primary.
                 busy_workers = set[str]().union(*(each.workers for each in self._outstanding if not each.is_hedge))
                 is_needed = self._is_waiting & ~self._mark_feeders(on_time)
@@ -293,6 +298,11 @@ class Round:
         for request in requests if self._requests_by_feeder else self._outstanding:
             for index in request.feeder_indices.tolist():
                 self._requests_by_feeder[index].append(request)
+
+    def _estimate_hedging_seconds(self, now: float) -> float:
+        """The feeders of a worker have different standbys, so each takes a request, up to one for every worker."""
+        feeder_count = sum(len(request.feeder_indices) for request in self._outstanding if self._is_late(request, now))
+        return min(min(feeder_count, self._worker_count) * self._rules.hedge_seconds, _MAX_HEDGE_DELAY_SECONDS)
 
     def _is_late(self, request: SendRequest, now: float) -> bool:
         if self._silent_workers and not self._silent_workers.isdisjoint(request.workers):
