@@ -58,11 +58,13 @@ def reduce_feeder(
     intervals[0] = replace(intervals[0], load_kw=binding.load_kw, load_kvar=binding.load_kvar)  # As measured.
     in_service, is_battery = np.array([each.in_service for each in intervals]), find_energy_limited(ders)
     if is_battery.any():
-        finder = DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu)
-        for index, (switched, formulation) in enumerate(models):
-            if (conditions := intervals[index]).in_service:
-                movable = _move_devices(switched, conditions, binding, is_binding=index == 0)
-                intervals[index] = replace(conditions, der_p_min_kw=finder.find_lowest_outputs(formulation, movable))
+        finder, indices = DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu), np.flatnonzero(in_service)
+        movable = [
+            (models[index][1], _move_devices(models[index][0], intervals[index], binding, is_binding=index == 0))
+            for index in indices.tolist()
+        ]
+        for index, lowest_kw in zip(indices.tolist(), finder.find_lowest_outputs(movable), strict=True):
+            intervals[index] = replace(intervals[index], der_p_min_kw=lowest_kw)
 
     def stack_field(name: str, factor: float | FloatArray = 1.0) -> FloatArray:
         values: FloatArray = np.array([getattr(each, name) for each in intervals]) * factor

@@ -3,14 +3,17 @@
 A negative duty limits charging. The feeder is solved exactly, at a fixed bus voltage and with relaxed devices.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
+from itertools import groupby
+from typing import Any
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.emergency_limits import EmergencyLimits, LimitValues
 from tdopf.model.feeder_limits import compute_voltage_bounds
-from tdopf.model.grid import FeederConditions
+from tdopf.model.grid import DER_BOUND_FIELDS, FeederConditions
 from tdopf.solver.feeder.devices import list_device_ranges
 from tdopf.solver.feeder.excess_pricing import build_standalone_pricing
 from tdopf.solver.feeder.kernels.excesses import Revision
@@ -24,6 +27,8 @@ from tdopf.solver.feeder.subproblem import Subproblem
 
 # Relieving a priced excess is a duty if it is worth this much. See journal/decisions/local-duty.md.
 _DUTY_PRICE_PER_MWH = 300.0
+# A deeper excess has a lower marginal price, so the worst conditions of several intervals are solved at this one.
+_SCREENING_PRICE_PER_MWH = _DUTY_PRICE_PER_MWH / 2
 _PRICE_SCALE = 1 / _DUTY_PRICE_PER_MWH
 # Hard limits are priced too, since the batteries may be unable to meet them.
 _HARD_LIMITS = EmergencyLimits(0.5, 1.5, 10.0, voltage_price_per_pu_h=2e6, overload_price_per_mvah=3e4)
@@ -31,6 +36,26 @@ _WARM_BARRIER = 3e-3
 _INACTIVE_FRACTION = 0.01  # Of a battery's range: the barrier keeps it this far from its lower bound.
 # Of its range. The bus voltage may change, and a binding setpoint may deviate from the plan.
 _MARGIN_FRACTION = 0.025
+
+
+def _list_limits(conditions: FeederConditions) -> list[object]:
+    """Return the limits and the held devices' settings, in a form that ``==`` compares."""
+    is_held = conditions.device_setting_min == conditions.device_setting_max
+    arrays = is_held, conditions.device_setting, conditions.rating_scale, compute_voltage_bounds(conditions)
+    return [conditions.ampacity_scale, *(None if each is None else each.tobytes() for each in arrays)]
+
+
+def _combine_worst_conditions(intervals: Sequence[FeederConditions]) -> FeederConditions:
+    """Return the first of ``intervals`` with each load's largest demand and each DER's lowest bounds.
+
+    A duty relieves low voltages and overloads, so if these conditions have none, no interval has.
+    """
+    fields: dict[str, Any] = {
+        name: select([getattr(each, name) for each in intervals], axis=0)
+        for select, names in ((np.max, ("load_kw", "load_kvar")), (np.min, DER_BOUND_FIELDS))
+        for name in names
+    }
+    return replace(intervals[0], **fields)
 
 
 class DutyFinder:
@@ -42,18 +67,47 @@ class DutyFinder:
         self._currents: FloatArray | float = 0.0
         self._iterate: FloatArray | None = None
 
-    def find_lowest_outputs(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray:
-        """Return each DER's lowest kW: its own bound, unless it is a battery and the solve finds a higher one."""
+    def find_lowest_outputs(self, intervals: Sequence[tuple[Formulation, FeederConditions]]) -> list[FloatArray]:
+        """Return each DER's lowest kW per interval: its own bound, unless it is a battery with a higher duty.
+
+        The range of each device in an interval must contain that in the preceding one.
+        """
+        outputs_kw = []
+        for (formulation, _), members in groupby(intervals, lambda each: (each[0], _list_limits(each[1]))):
+            group = [conditions for _, conditions in members]
+            if len(group) > 1 and self._is_free_of_duties(formulation, _combine_worst_conditions(group)):
+                outputs_kw += [conditions.der_p_min_kw for conditions in group]
+            else:
+                outputs_kw += [
+                    self._raise_bounds(each, self._find_output(formulation, each, _DUTY_PRICE_PER_MWH))
+                    for each in group
+                ]
+        return outputs_kw
+
+    def _is_free_of_duties(self, formulation: Formulation, conditions: FeederConditions) -> bool:
+        output_kw = self._find_output(formulation, conditions, _SCREENING_PRICE_PER_MWH)
+        return output_kw is not None and np.array_equal(
+            self._raise_bounds(conditions, output_kw), conditions.der_p_min_kw
+        )
+
+    def _find_output(
+        self, formulation: Formulation, conditions: FeederConditions, price_per_mwh: float
+    ) -> FloatArray | None:
+        """Return each DER's kW at the batteries' lowest output, or None if the solve fails."""
         formulation.update_network(conditions)
         if formulation.compiled is not self._network:
             self._currents, self._iterate = 0.0, None
-        self._network, lowest_kw = formulation.compiled, conditions.der_p_min_kw
+        self._network = formulation.compiled
         if self._iterate is None and self._admits_full_charging(formulation, conditions):
-            return lowest_kw
-        output_kw = self._minimize_output(formulation, conditions)
+            return conditions.der_p_min_kw
+        output_kw = self._minimize_output(formulation, conditions, price_per_mwh)
         if output_kw is None and self._iterate is not None:
             self._iterate = None
-            output_kw = self._minimize_output(formulation, conditions)
+            output_kw = self._minimize_output(formulation, conditions, price_per_mwh)
+        return output_kw
+
+    def _raise_bounds(self, conditions: FeederConditions, output_kw: FloatArray | None) -> FloatArray:
+        lowest_kw = conditions.der_p_min_kw
         if output_kw is None:
             return lowest_kw
         range_kw = conditions.der_p_max_kw - lowest_kw
@@ -77,10 +131,12 @@ class DutyFinder:
         self._currents = flow.currents
         return not flow.values.find_exceeded_kinds(bounds, 0.0)[::2].any()
 
-    def _minimize_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
+    def _minimize_output(
+        self, formulation: Formulation, conditions: FeederConditions, price_per_mwh: float
+    ) -> FloatArray | None:
         conditions = replace(
             conditions,
-            der_cost_per_mwh=np.where(self._is_battery, _DUTY_PRICE_PER_MWH, 0.0),
+            der_cost_per_mwh=np.where(self._is_battery, price_per_mwh, 0.0),
             der_cost_per_mw2h=np.zeros(len(self._is_battery)),
             der_secondary_costs=None,
             der_discharge_premium_per_mwh=None,
