@@ -51,3 +51,18 @@ Creating the 2,400 tokens took 0.09-0.13 s, and revoking one 1.6 s.
 The readers meet their 2 s. The forecast is 0.3-0.7 s slower, or 15-33%, all of it in the submission. Even ten rows each cost 0.36 s, because the region's whole table is decoded,
 matched and encoded again; that is the price of the chosen design, and what an overlay on the leader would save. Each gateway follows the contributions and keeps their rows in memory,
 so that the submission fetches none. That change's own gain was not measured.
+
+## Device positions that earlier rows have left
+
+Rows stated a tap of 1.1 together with a wider voltage limit. The next interval had neither, the tap could not return within `max_tap_moves`, and so that interval and all later ones were `infeasible`.
+Wider limits alone let a tap drift there over several intervals.
+
+| Option | Outcome |
+|---|---|
+| Refuse a `setting` beside wider limits | Misses the drift |
+| Start again from the position before the rows | Misses the drift too, and states a position that the device does not have |
+| Keep the wider limits until the tap has returned | Publishes voltages that nobody has permitted for that interval |
+| **Solve again without that feeder's move limits** | Chosen. It applies only if the failure names a feeder whose rows the last result merged. The stored initial state records it, so a new leader, a replay and the verifier agree |
+
+It gives up a limit on wear, as the exclusion of a true `setting` already does. It also applies if the region's own table needs the larger move, because nothing tells the two causes apart.
+Ramp origins and stored energy are physical, so the rows' effect on them stays.

@@ -117,3 +117,44 @@ def test_battery_follows_its_last_setpoint_until_it_is_empty(tmp_path, stored_kw
     scale = decode_table(files["boundaries.parquet"])["load_scale"][0].as_py()
     assert 300 * scale == pytest.approx(300 + expected_kw, rel=0.02)
     assert verify_result(grid, second, files).passed
+
+
+def read_shortage_grid(directory, **settings):
+    """Without its generator, the feeder draws about 2 MW."""
+    (directory / "f.dss").write_text(MODEL.replace("kw=300 minkvar", "kw=0 minkvar"))
+    rows = [{"feeder": "f", "bus": 2, "model": "f.dss"}]
+    write_grid_directory(directory, feeder_rows=rows, voltage_min_pu=0.9, shortage={}, **settings)
+    return read_grid_directory(directory, process_count=1)
+
+
+def parse_limited_rows(grid, ampacity_scale, measured_mw=""):
+    table = (
+        "feeder,element,measured_p_mw,ampacity_scale,measured_voltage_pu,voltage_min_pu,voltage_max_pu\n"
+        f"f,limits,{measured_mw},{ampacity_scale}\nf,pvsystem.a,0.5\n,bus.2,,,1.03,1.03,1.03\n"
+    )
+    return parse_forecast(table.encode(), index_grid(grid))
+
+
+@pytest.mark.parametrize("secondary_cost_scale", [0, 1])
+def test_measurement_lacks_the_load_that_the_last_result_sheds(tmp_path, secondary_cost_scale):
+    grid = read_shortage_grid(tmp_path, secondary_cost_scale=secondary_cost_scale)
+    with LocalSolver(grid, 1) as solver:
+        files = solver.solve_forecast(parse_limited_rows(grid, 0.1))
+        (expected,) = decode_table(files["shedding.parquet"])["p_mw"].to_pylist()
+        assert expected > 0.5
+        for ampacity_scale, shed_mw in ((0.1, [expected]), (0.1, [expected]), (1, []), (1, [])):
+            forecast = parse_limited_rows(grid, ampacity_scale, read_outcome(files)[0])
+            files = solver.solve_forecast(forecast)
+            assert decode_table(files["boundaries.parquet"])["load_scale"][0].as_py() == pytest.approx(1, abs=1e-3)
+            assert decode_table(files["shedding.parquet"])["p_mw"].to_pylist() == pytest.approx(shed_mw, abs=3e-3)
+            assert verify_result(grid, forecast, files).passed
+
+
+def test_measurement_of_an_almost_wholly_shed_load_is_ignored(tmp_path):
+    grid = read_shortage_grid(tmp_path)
+    with LocalSolver(grid, 1) as solver:
+        files = solver.solve_forecast(parse_limited_rows(grid, 0.004))
+        assert decode_table(files["shedding.parquet"])["fraction"][0].as_py() > 0.9
+        files = solver.solve_forecast(parse_limited_rows(grid, 1, 0.01))
+    assert read_outcome(files)[0] == pytest.approx(2, abs=0.1)
+    assert "measured_p_mw is ignored, because the last result sheds 9" in read_outcome(files)[1][0]

@@ -17,6 +17,7 @@ from tdopf.verification.power_flow import analyze_jacobian
 from tdopf.verification.sparse import SparsePattern
 
 _LISTED_NAME_COUNT, _LISTED_FEEDER_COUNT = 3, 8
+_LARGEST_MEASURED_SHED_FRACTION = 0.9  # Beyond it, a measurement's error would enter the load more than tenfold.
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,10 +62,14 @@ def prepare_switched_feeder(
     measured_mw = overrides.columns["measured_p_mw"][-1] if "measured_p_mw" in overrides.columns else np.nan
     if np.isnan(measured_mw) or not overrides.in_service:
         return case
+    shed_fraction = np.nan_to_num(overrides.columns.get("shed_fraction", 0.0)).item()
+    if shed_fraction > _LARGEST_MEASURED_SHED_FRACTION:
+        warning = f"measured_p_mw is ignored, because the last result sheds {shed_fraction:.0%} of the load"
+        return replace(case, live_state=replace(case.live_state or LiveState(), measurement_warning=warning))
     der_kva, is_unknown = estimate_der_outputs(switched, case.conditions, overrides.columns)
     bus_voltage_pu = np.nan_to_num(overrides.columns.get("bus_voltage_pu", 0.0)).item() or 1.0
     scale = compute_load_scale(switched, case.conditions, der_kva, measured_mw, bus_voltage_pu, get_pattern())
-    warning = ""
+    scale, warning = scale and scale / (1 - shed_fraction), ""
     if scale is None:
         warning = (
             f"measured_p_mw is ignored, because no load draws {measured_mw:g} MW while the DERs deliver "
