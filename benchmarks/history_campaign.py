@@ -1,6 +1,7 @@
 """Run the campaign of partitions, failed and slow hosts with any seed and length. Requires root, iproute2 and strace.
 
     python -m benchmarks.history_campaign OUTPUT_DIR --seed 2 --rounds 5
+    python -m benchmarks.history_campaign OUTPUT_DIR --secure --sites
 
 The histories and the nodes' logs remain in OUTPUT_DIR. The exit status is 1 on a violation or a gap in the coverage.
 """
@@ -12,6 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 from testbed.history.campaign import run_campaign
+from testbed.history.client_checks import count_final_statuses
 from testbed.history.coverage import find_coverage_gaps
 from testbed.history.faults import SLOW_FAULTS, Scenario
 
@@ -25,14 +27,19 @@ def main() -> None:
     parser.add_argument("--sites", action="store_true", help="five hosts: two sites and a witness")
     parser.add_argument("--slow", choices=list(SLOW_FAULTS), help="inject only a slow link or disk")
     parser.add_argument("--part", type=int, choices=(0, 1), help="inject half of the faults, as one test does")
+    parser.add_argument("--secure", action="store_true", help="a closed loop with N-1 security and look-ahead")
+    parser.add_argument("--fault", action="append", default=[], help="inject only the faults that are named")
     options = parser.parse_args()
     part = (0, 1) if options.part is None else (options.part, 2)
-    scenario = Scenario(5 if options.sites else options.hosts, options.sites, options.slow, *part)
+    scenario = Scenario(
+        5 if options.sites else options.hosts, options.sites, options.slow, *part, options.secure, tuple(options.fault)
+    )
     options.output_directory.mkdir(parents=True)
     report = run_campaign(options.output_directory.resolve(), options.seed, scenario, options.rounds)
     gaps = list(find_coverage_gaps(report))
     summary = {
         "status_codes": Counter(str(event.status_code) for events in report.events.values() for event in events),
+        "cases": {name: count_final_statuses(events) for name, events in report.events.items()},
         "faults": [f"{fault.name} {fault.url} {fault.started:.1f} {fault.ended:.1f}" for fault in report.faults],
         "backups": len(report.backups),
         "coverage_gaps": gaps,

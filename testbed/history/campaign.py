@@ -4,7 +4,7 @@ Faults end on progress, not after a time: a minority's lasts until every workloa
 and a majority's until every gateway has failed to serve. A slow machine therefore runs longer, and covers the same.
 With five hosts, a second one is paused during each fault of one host. Those can also be two sites and a witness, of
 which a whole site is cut off or erased. A slow link or disk, while another host's clock is wrong, has a campaign of
-its own.
+its own. A secure scenario runs one closed loop on a grid with N-1 security and look-ahead instead.
 """
 
 import random
@@ -17,7 +17,6 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import cast
 
 import pytest
 
@@ -31,8 +30,9 @@ from testbed.history.backups import Backup, check_restoration, try_backup
 from testbed.history.checker import collect_messages
 from testbed.history.events import Event, History, Operation
 from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault, Scenario, pause_host
-from testbed.history.local_audit import LocalAudit
+from testbed.history.local_audit import LocalAudit, SecureAudit
 from testbed.history.recorder import Recorder, StudyRecorder
+from testbed.history.secure_workload import ClosedLoopWorkload
 from testbed.history.study_checks import find_study_violations
 from testbed.network import create_network
 from testbed.service import run_tdopf
@@ -48,6 +48,9 @@ _WORKLOAD_CLASSES = {
     "operators": workloads.OperatorWorkload,
     "study_grid": workloads.StudyWorkload,
 }
+_SECURE_WORKLOAD_CLASSES = {"forecasts": ClosedLoopWorkload}
+# Faults affect the host of the leader of one of these grids.
+_TARGET_NAMES = ("forecasts", "corrections", "retention", "tokens")
 # Garbage collection runs during the faults and the backups.
 _SETTINGS = {"coordinator": {"garbage_collection_interval_seconds": 10.0, "garbage_grace_seconds": 30.0}}
 _MAX_CLIENT_DELAY_SECONDS = 0.6
@@ -92,27 +95,29 @@ class _Client:
 
 
 class _Campaign:
-    def __init__(self, deployment: RunningDeployment, directory: Path, seed: int) -> None:
+    def __init__(self, deployment: RunningDeployment, directory: Path, seed: int, is_secure: bool) -> None:
         self._deployment, self._directory, self._seed = deployment, directory, seed
         self._generator = random.Random(seed)
         self.faults: list[Fault] = []
         self.outages: list[tuple[float, float]] = []
         self.backups: list[Backup] = []
-        self.workloads = self._create_workloads()
-        self.studies = cast(workloads.StudyWorkload, self.workloads["study_grid"])
+        self.workloads = self._create_workloads(is_secure)
+        (self.studies,) = [each for each in self.workloads.values() if isinstance(each, workloads.StudyWorkload)]
         cycles = {name: workload.run_cycle for name, workload in self.workloads.items()} | {"backup": self._take_backup}
         self._writers = [_Client(cycle, self._derive_generator(f"{name}-delay")) for name, cycle in cycles.items()]
 
     def _derive_generator(self, name: str) -> random.Random:
         return random.Random(f"{self._seed}-{name}")
 
-    def _create_workloads(self) -> dict[str, workloads.Workload]:
+    def _create_workloads(self, is_secure: bool) -> dict[str, workloads.Workload]:
         # Generating a grid runs the OpenDSS engine, which can crash outside the main thread.
-        audits = (LocalAudit(self._deployment, self._directory / name, feeder_count=3) for name in _WORKLOAD_CLASSES)
+        classes = _SECURE_WORKLOAD_CLASSES if is_secure else _WORKLOAD_CLASSES
+        create_audit = partial(SecureAudit, seed=self._seed) if is_secure else partial(LocalAudit, feeder_count=3)
+        audits = (create_audit(self._deployment, self._directory / name) for name in classes)
         with ThreadPoolExecutor(_CONCURRENT_IMPORTS) as executor:
             return {
-                name: _WORKLOAD_CLASSES[name](audit, self._derive_generator(name))
-                for name, audit in zip(_WORKLOAD_CLASSES, executor.map(LocalAudit.prepare_grid, audits), strict=True)
+                name: classes[name](audit, self._derive_generator(name))
+                for name, audit in zip(classes, executor.map(LocalAudit.prepare_grid, audits), strict=True)
             }
 
     def _take_backup(self) -> None:
@@ -122,18 +127,11 @@ class _Campaign:
     @contextmanager
     def run_clients(self) -> Iterator[None]:
         urls, is_stopped = self._deployment.urls, threading.Event()
-        generators = [self._derive_generator(f"probe-{index}") for index in range(len(urls))]
-        tokens = cast(workloads.TokenWorkload, self.workloads["tokens"])
-        operators = cast(workloads.OperatorWorkload, self.workloads["operators"])
-        clients = self._writers + [
-            _Client(partial(tokens.probe_gateway, url, generator), generator)
-            for url, generator in zip(urls, generators, strict=True)
-        ]
-        for index, url in enumerate(urls):
-            generator = self._derive_generator(f"study-probe-{index}")
-            clients.append(_Client(partial(self.studies.probe_gateway, url, generator), generator))
-            generator = self._derive_generator(f"operator-probe-{index}")
-            clients.append(_Client(partial(operators.probe_gateway, url, generator), generator))
+        clients = self._writers.copy()
+        for workload in self.workloads.values():
+            for index, url in enumerate(urls if workload.probe_name else ()):
+                generator = self._derive_generator(f"{workload.probe_name}-{index}")
+                clients.append(_Client(partial(workload.probe_gateway, url, generator), generator))
         with ExitStack() as stack:
             for workload in self.workloads.values():
                 counts = {"submitter_count": workload.submitter_count, "reader_count": len(urls)}
@@ -150,8 +148,9 @@ class _Campaign:
         """Inject each kind of fault once, in random order, on the host of a random grid's leader."""
         injectors = list(scenario.select_faults().items())
         self._generator.shuffle(injectors)
+        target_names = [name for name in _TARGET_NAMES if name in self.workloads]
         for name, inject_fault in injectors:
-            audit = self.workloads[self._generator.choice(["forecasts", "corrections", "retention", "tokens"])].audit
+            audit = self.workloads[self._generator.choice(target_names)].audit
             host_name = self._deployment.config.get_node(get_leader(self._deployment, audit.grid_name)).host
             url = next(url for url in audit.urls if f"//{self._deployment.network.addresses[host_name]}:" in url)
             time.sleep(self._generator.uniform(0.0, 1.0))
@@ -175,7 +174,7 @@ class _Campaign:
                 blob_count = count_witness_blobs(self._deployment) if name in faults.SITE_FAULTS else 0
                 self.faults.append(Fault(name, url, started, time.time(), resource, outcomes, blob_count))
             self._deployment.wait_until_ready(timeout=workloads.PROGRESS_TIMEOUT_SECONDS)
-            self.workloads["forecasts"].run_cycle()
+            self.workloads["forecasts"].wait_for_publication()
 
     def _wait_for_cycles(self, started_after: float) -> None:
         wait_until(
@@ -246,7 +245,7 @@ def run_campaign(directory: Path, seed: int, scenario: Scenario, round_count: in
         start_deployment(directory, host_names, settings=_SETTINGS, network=network, **options) as deployment,
         ThreadPoolExecutor(len(_WORKLOAD_CLASSES) + 1) as executor,
     ):
-        campaign = _Campaign(deployment, directory, seed)
+        campaign = _Campaign(deployment, directory, seed, scenario.is_secure)
         with campaign.run_clients():
             for _ in range(round_count):
                 campaign.inject_faults(scenario)

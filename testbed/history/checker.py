@@ -46,8 +46,9 @@ def find_violations(history, grid, rounds, outages=(), clock_tolerance_seconds=2
     checks = list(iterate_request_checks(events, outages, clock_tolerance_seconds))
     incarnations = admin_checks.split_incarnations(events)
     for incarnation in incarnations:
+        if grid.header.settings.generator_ramp_mw is None:  # Otherwise the optimum depends on the previous result.
+            checks.append(("objective", result_checks.check_objectives(incarnation.cases, incarnations[0].cases)))
         checks += [
-            ("objective", result_checks.check_objectives(incarnation.cases, incarnations[0].cases)),
             ("setpoints", operator_checks.check_setpoints(incarnation.cases, history)),
             ("summaries", result_checks.check_summaries(incarnation.cases, history)),
             ("tags", result_checks.check_tags(incarnation.cases, rounds)),
@@ -67,7 +68,7 @@ def summarize_history(history, rounds):
     return {
         "requests": len(events),
         "status_codes": Counter(str(event.status_code) for event in events),
-        "cases": Counter(status for case in cases.values() for status in case.final_statuses),
+        "cases": client_checks.count_final_statuses(events),
         "failure_reasons": Counter(record["reason"][:40] for record in records if record["status"] == "failed"),
         "published_corrections": sum("-r" in case_id and case.is_published for case_id, case in cases.items()),
         "latest_reads": len(latest_reads),

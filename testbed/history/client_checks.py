@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from datetime import datetime
 from itertools import accumulate
 
@@ -48,6 +48,10 @@ def group_cases(events):
     return {case_id: CaseHistory(groups[case_id]) for case_id in sorted(groups) if case_id}
 
 
+def count_final_statuses(events):
+    return Counter(status for case in group_cases(events).values() for status in case.final_statuses)
+
+
 def index_newest_case(times_by_case):
     """Return a function from a time to the newest case whose entry in ``times_by_case`` is earlier, or to ""."""
     ordered = sorted((time, case_id) for case_id, time in times_by_case.items())
@@ -87,7 +91,8 @@ def check_acceptance(cases):
     for case_id, case in cases.items():
         stored = {event.digest for event in case.successes if event.digest and not event.file_name}
         candidates = {event.digest for event in case.submissions if event.status_code not in (409, 422)}
-        if len(stored) > 1 or stored - candidates:
+        is_replay = candidates == {""}  # It sends no table, and the verifier compares its own with its result.
+        if len(stored) > 1 or (stored - candidates and not is_replay):
             yield f"{case_id} has the tables {sorted(stored)}; submitted and not refused: {sorted(candidates)}"
         if case.successes and case_id < (newest := get_newest(case.submitted_after)):
             yield f"{case_id} was accepted after the newer {newest}"
@@ -159,7 +164,7 @@ def check_durability(cases):
         for event in case.events:
             if event.operation is Operation.READ_BY_TIME:
                 continue
-            is_result = event.operation in (Operation.READ_FILE, Operation.READ_INFO)
+            is_result = event.operation in (Operation.READ_FILE, Operation.READ_INFO, Operation.READ_REPORT)
             saved_before = published_before if is_result else case.accepted_before
             if event.status_code == 404 and event.started > saved_before:
                 yield f"{event.operation} of {case_id} gave {event.status_code} at {event.started}, after it was saved"

@@ -40,6 +40,8 @@ class Operation(StrEnum):
     CONTRIBUTE = "contribute"
     READ_SETPOINTS = "read_setpoints"  # A long poll for one feeder's part of the latest result.
     READ_MERGED_TABLE = "read_merged_table"  # READ_TABLE reads the submitted one.
+    READ_REPORT = "read_report"  # Of the N-1 screening.
+    READ_SERIES = "read_series"
     CREATE_BATCH = "create_batch"
     READ_BATCH = "read_batch"
     CANCEL_BATCH = "cancel_batch"
@@ -72,7 +74,9 @@ class Event(msgspec.Struct, omit_defaults=True):
     batch_id: str = ""  # Only for the operations on a batch, which have no ``case_id``.
     etag: str = ""  # What a write sent as If-Match.
     feeder: str = ""  # For CONTRIBUTE and READ_SETPOINTS.
-    forecast_time: str = ""  # For CONTRIBUTE, which has no ``case_id``.
+    forecast_time: str = ""  # For CONTRIBUTE, which has no ``case_id``; the start of a READ_SERIES.
+    element: str = ""  # For READ_SERIES.
+    replay_of: str = ""  # For the SUBMIT of a study. Without a table, the replay has that case's.
     expected_status: str = ""  # For CONTRIBUTE: merged, or excluded if the rows make the case infeasible.
 
     @property

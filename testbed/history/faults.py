@@ -1,7 +1,9 @@
 """The faults of a campaign. Each is a context manager that takes the deployment and the host to affect."""
 
 import itertools
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -14,7 +16,19 @@ from testbed.cluster import INFRASTRUCTURE_ROLES, transfer_etcd_leadership, wait
 from testbed.deployment import RunningDeployment
 from testbed.history.workloads import PROGRESS_TIMEOUT_SECONDS
 from testbed.slow_disks import delay_fsyncs
-from testbed.solving_cluster import suspend_processes
+from testbed.solving_cluster import suspend_nodes, suspend_processes
+
+_NODE_FAULT_ROLES = (
+    Role.COORDINATOR,
+    Role.WORKER,
+    Role.GATEWAY,
+    Role.WORKER,
+    Role.STORAGE,
+    Role.COORDINATOR,
+    Role.ETCD,
+)
+_NODE_PAUSE_SECONDS = 3.0  # Longer than a leader's lease.
+_NODE_FAULT_GAP_SECONDS = 1.0
 
 
 @dataclass
@@ -64,6 +78,45 @@ def erase_host(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
             host.erase_disk(node.name)
     yield
     deployment.start_host(host_name)
+
+
+@contextmanager
+def kill_host(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
+    """As in a power loss, no connection is closed. The host starts again with its data."""
+    with isolate_host(deployment, host_name):
+        deployment.get_host(host_name).kill_all()
+        yield
+    deployment.start_host(host_name)
+
+
+@contextmanager
+def disturb_nodes(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
+    """Kill or pause one node after another, on any host, so that many faults interrupt a solve."""
+    is_stopped, config = threading.Event(), deployment.config
+    nodes = {
+        role: itertools.cycle(sorted(config.get_nodes(role), key=lambda node: node.host != host_name))
+        for role in _NODE_FAULT_ROLES
+    }
+
+    def inject_faults() -> None:
+        for role, must_kill in zip(itertools.cycle(_NODE_FAULT_ROLES), itertools.cycle((True, False))):
+            if is_stopped.wait(_NODE_FAULT_GAP_SECONDS):
+                return
+            name = next(nodes[role]).name
+            if must_kill:
+                deployment.kill_node(name)
+            else:
+                with suspend_nodes(deployment, [name]):
+                    is_stopped.wait(_NODE_PAUSE_SECONDS)
+            deployment.wait_until_ready(name, timeout=PROGRESS_TIMEOUT_SECONDS)
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(inject_faults)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    future.result()
 
 
 def isolate_site(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
@@ -156,6 +209,8 @@ MINORITY_FAULTS: dict[str, Injector] = {
 }
 # In a cluster with sites, each replaces the fault of one host with the same verb.
 SITE_FAULTS: dict[str, Injector] = {"isolate_site": isolate_site, "erase_site": erase_site}
+# Further faults of a minority, for a secure scenario.
+SECURE_FAULTS: dict[str, Injector] = {"kill_host": kill_host, "disturb_nodes": disturb_nodes}
 MAJORITY_FAULTS: dict[str, Injector] = {"isolate_all_hosts": isolate_all_hosts, "kill_all_hosts": kill_all_hosts}
 # By resource: the fault of the leader's host, which costs a majority nothing, and what slows a second host during it.
 SLOW_FAULTS: dict[str, tuple[str, Injector]] = {
@@ -176,14 +231,20 @@ class Scenario:
     # Campaigns with each ``part_index`` below ``part_count`` together inject every fault once.
     part_index: int = 0
     part_count: int = 1
+    is_secure: bool = False  # The workloads are then those of secure grids.
+    fault_names: tuple[str, ...] = ()  # If there are any, no other fault is injected.
 
     def select_faults(self) -> dict[str, Injector]:
         if self.slow_resource:
             name, _ = SLOW_FAULTS[self.slow_resource]
             return {name: MINORITY_FAULTS[name]}
         injectors = {}
-        for name, inject_fault in (MINORITY_FAULTS | MAJORITY_FAULTS).items():
+        for name, inject_fault in (
+            MINORITY_FAULTS | MAJORITY_FAULTS | (SECURE_FAULTS if self.is_secure else {})
+        ).items():
             site_name = name.replace("_host", "_site")
             is_replaced = self.has_sites and site_name in SITE_FAULTS
             injectors |= {site_name: SITE_FAULTS[site_name]} if is_replaced else {name: inject_fault}
+        if self.fault_names:
+            return {name: injectors[name] for name in self.fault_names}
         return dict(list(injectors.items())[self.part_index :: self.part_count])

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pyarrow.parquet as pq
 
 from testbed.history.client_checks import CaseHistory
-from testbed.history.events import Event, History, Operation
+from testbed.history.events import Event, History, Operation, split_case_id
 
 
 def _select_setpoint_reads(events: list[Event]) -> list[Event]:
@@ -34,7 +34,7 @@ def check_contributions(events: list[Event], cases: dict[str, CaseHistory]) -> I
     for read in _select_setpoint_reads(events):
         if read.is_success:
             sent, submitted_after = (
-                contributions.get((read.case_id, read.feeder), []),
+                contributions.get((split_case_id(read.case_id)[0], read.feeder), []),
                 cases[read.case_id].submitted_after,
             )
             is_certain = any(each.is_success and each.ended < submitted_after for each in sent)

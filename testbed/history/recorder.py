@@ -44,6 +44,11 @@ _ROUTES = {
     Operation.REVOKE_TOKEN: ("POST", "named-tokens/revocations"),
     Operation.READ_INFO: ("GET", "grids/{grid}/results/{time}-r{revision}"),
     Operation.READ_FILE: ("GET", "grids/{grid}/results/{time}-r{revision}/{file_name}"),
+    Operation.READ_REPORT: ("GET", "grids/{grid}/results/{time}-r{revision}/contingencies"),
+    Operation.READ_SERIES: (
+        "GET",
+        "grids/{grid}/series?element={element}&start={forecast_time}&end=2026-01-01T00:00:00Z",
+    ),
     Operation.DELETE_GRID: ("DELETE", "grids/{grid}"),
     Operation.SET_POLICY: ("PATCH", "grids/{grid}/policy"),
     Operation.ROTATE_TOKEN: ("PUT", "tokens/{scope}"),
@@ -94,7 +99,7 @@ class Recorder:
         forecast_time, revision = split_case_id(event.case_id)
         names = {
             name: getattr(event, name)
-            for name in ("case_id", "file_name", "scope", "batch_id", "feeder", "forecast_time")
+            for name in ("case_id", "file_name", "scope", "batch_id", "feeder", "forecast_time", "element")
         }
         method, template = _ROUTES[event.operation]
         return method, template.format(grid=self.grid_name, time=forecast_time, revision=revision, **names), {}
@@ -115,13 +120,13 @@ class Recorder:
         event.phase = self.phase
         if original:
             event.request, event.etag = original.request, original.etag
-        method, route, query = self.format_route(original or event)
         etag_path = self._format_etag_path(operation, event.scope)
-        path = f"{url}/v1/{route}"
         headers = {"Authorization": f"Bearer {event.token}"} if event.token else {}
         timeout = self.choose_timeout(event)
-        if operation is Operation.SUBMIT:
+        if operation is Operation.SUBMIT and table:
             event.digest = self.history.store_blob(table)
+        method, route, query = self.format_route(original or event)
+        path = f"{url}/v1/{route}"
         if is_poll and url in self._setpoint_etags:
             headers["If-None-Match"] = self._setpoint_etags[url]
         try:
@@ -247,16 +252,18 @@ class Recorder:
         self.phase = Phase.LOAD
 
     def read_case(self, case_id):
-        event = self.wait_for_case(self.retry_request(Operation.READ_STATUS, case_id))
+        """Return the last attempt of each read."""
+        reads = [event := self.wait_for_case(self.retry_request(Operation.READ_STATUS, case_id))]
         if event.is_success:
-            self.retry_request(Operation.READ_TABLE, case_id)
+            reads.append(self.retry_request(Operation.READ_TABLE, case_id))
         if event.is_success and event.body.get("contribution_count"):
-            self.retry_request(Operation.READ_MERGED_TABLE, case_id, file_name="merged table")
+            reads.append(self.retry_request(Operation.READ_MERGED_TABLE, case_id, file_name="merged table"))
         if event.case_status == "published":
-            info = self.retry_request(Operation.READ_INFO, case_id)
+            reads.append(info := self.retry_request(Operation.READ_INFO, case_id))
             # Some results have further files, such as the initial state, which the verifier needs.
             for file_name in dict.fromkeys([*RESULT_FILES, *(info.body["file_sizes"] if info.is_success else ())]):
-                self.retry_request(Operation.READ_FILE, case_id, file_name=file_name)
+                reads.append(self.retry_request(Operation.READ_FILE, case_id, file_name=file_name))
+        return reads
 
     def _run_submitter(self, _index, generator, is_stopped):
         urls = list(self.urls)
@@ -310,6 +317,9 @@ class StudyRecorder(Recorder):
         name, _, index = event.case_id.removeprefix("study-").partition(".")
         if event.operation is Operation.SUBMIT and index:
             return "PUT", f"{grid_path}/batches/{name}/studies/{int(index)}", {}
+        if event.operation is Operation.SUBMIT and event.replay_of:
+            collection = "studies" if event.digest else "replays"
+            return "POST", f"{grid_path}/forecasts/{event.replay_of}/{collection}", {"request_id": name}
         if event.operation is Operation.SUBMIT:
             return "POST", f"{grid_path}/studies", {"request_id": name}
         if event.operation in (Operation.READ_INFO, Operation.READ_FILE):

@@ -20,16 +20,30 @@ class Workload:
     """Waits for one publication by the random submitters of ``Recorder.record_load``."""
 
     submitter_count = 2
+    probe_name = ""  # Seeds the client that repeats ``probe_gateway`` on each gateway. Without one, there is none.
 
     def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
         self.audit, self.generator = audit, generator
 
     def run_cycle(self) -> None:
+        self.wait_for_publication()
+
+    def wait_for_publication(self) -> None:
         count = len(self.audit.published_ids)
         wait_until(lambda: len(self.audit.published_ids) > count, PROGRESS_TIMEOUT_SECONDS)
 
+    def probe_gateway(self, url: str, generator: random.Random) -> None:
+        raise NotImplementedError
+
     def record_read_back(self) -> None:
         self.audit.record_read_back()
+
+    def create_feeder_token(self, feeder: str) -> tuple[Event, dict[str, str]]:
+        """Return the creation, and the fields of a request with the new token."""
+        fields = {"scope": f"operator-{secrets.token_hex(4)}", "token": secrets.token_hex(16)}
+        grant = {"name": fields["scope"], "token": fields["token"], "actions": ["read", "contribute"]}
+        request = {"tokens": [grant | {"grids": [self.audit.grid_name], "feeders": [feeder]}]}
+        return self.audit.retry_request(Operation.CREATE_TOKEN, request=request), fields
 
     def submit_forecast(self, **fields: str) -> Event:
         table = self.generator.choice(self.audit.tables)
@@ -118,6 +132,7 @@ class StudyWorkload(Workload):
     """Runs a study and a batch across a publication, and withdraws another of each while it is pending."""
 
     submitter_count = 0
+    probe_name = "study-probe"
 
     def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
         super().__init__(audit, generator)
@@ -138,8 +153,13 @@ class StudyWorkload(Workload):
         study = self._submit_study(f"study-{secrets.token_hex(8)}", self.generator.choice(tables), 600.0)
         batch_id = self._submit_batch(tables)
         self.publish_forecast()
-        self._submit_study(f"study-{batch_id}.{len(tables):04}", tables[0])
+        self._complete_batch(batch_id, study_index=len(tables))
         recorder.wait_for_case(study)
+
+    def _complete_batch(self, batch_id: str, study_index: int) -> None:
+        """Submit the batch's last study, with the table of its first, and wait for the batch's end."""
+        recorder = self.recorder
+        self._submit_study(f"study-{batch_id}.{study_index:04}", self.audit.tables[0])
         wait_until(
             lambda: recorder.retry_request(Operation.READ_BATCH, batch_id=batch_id).body.get("status") != "running",
             PROGRESS_TIMEOUT_SECONDS,
@@ -170,9 +190,9 @@ class StudyWorkload(Workload):
         super().record_read_back()
         self.recorder.record_read_back(self._case_ids, urls=[])
 
-    def _submit_study(self, case_id: str, table: bytes, deadline_seconds: float | None = None) -> Event:
+    def _submit_study(self, case_id: str, table: bytes, deadline_seconds: float | None = None, **fields: str) -> Event:
         self._case_ids.append(case_id)
-        return self.recorder.retry_request(Operation.SUBMIT, case_id, table=table, deadline=deadline_seconds)
+        return self.recorder.retry_request(Operation.SUBMIT, case_id, table=table, deadline=deadline_seconds, **fields)
 
     def _submit_batch(self, tables: list[bytes]) -> str:
         """Create a batch with ``tables``, and one more study that is not submitted yet."""
@@ -188,6 +208,7 @@ class TokenWorkload(Workload):
     """Replaces the read and the submit token, at once or after an overlap, and keeps using the revoked ones."""
 
     submitter_count = 0
+    probe_name = "probe"
 
     def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
         super().__init__(audit, generator)
@@ -240,6 +261,7 @@ class OperatorWorkload(Workload):
     """
 
     submitter_count = 0
+    probe_name = "operator-probe"
 
     def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
         super().__init__(audit, generator)
@@ -252,10 +274,7 @@ class OperatorWorkload(Workload):
         audit.phase = Phase.LOAD
 
     def run_cycle(self) -> None:
-        audit, fields = self.audit, {"scope": f"operator-{secrets.token_hex(4)}", "token": secrets.token_hex(16)}
-        grant = {"name": fields["scope"], "token": fields["token"], "actions": ["read", "contribute"]}
-        request = {"tokens": [grant | {"grids": [audit.grid_name], "feeders": [self._feeder]}]}
-        creation = audit.retry_request(Operation.CREATE_TOKEN, request=request)
+        audit, (creation, fields) = self.audit, self.create_feeder_token(self._feeder)
         self._valid_fields = fields
         self._publish_with_rows(fields, has_bad_rows=len(self._revoked_fields) % 2 == 0)
         for feeder in (self._feeder, self._other_feeder):
