@@ -6,7 +6,7 @@ import pytest
 from tdopf.model.plan import PlanFailure
 from tdopf.model.security import SecurityPolicy
 from tdopf.solver.interface import SolveError
-from tdopf.solver.plan import coupling
+from tdopf.solver.plan import chain_elimination
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
 from tdopf.solver.transmission.newton import NewtonSystem
@@ -25,7 +25,7 @@ from tests.support.transmission_networks import NETWORK_VARIANTS, create_network
 
 @pytest.mark.parametrize("variant", ["base", "all_generator_features", "dc_lines", "reserves", "polygons"])
 def test_direction_cancels_every_residual_to_first_order(variant, monkeypatch):
-    monkeypatch.setattr(coupling, "_ERROR_FRACTION", 0.0)  # The Krylov method then has its smallest tolerance.
+    monkeypatch.setattr(chain_elimination, "_ERROR_FRACTION", 0.0)  # The Krylov method then has its smallest tolerance.
     horizon, rng = add_battery(create_horizon(NETWORK_VARIANTS[variant](create_network()))), np.random.default_rng(0)
     problem = HorizonModel(horizon).build_problem(PLAN_OPTIONS)
     iterate = build_cold_start(problem)

@@ -11,29 +11,37 @@ _SMALLEST_NEW_FRACTION = 1e-12  # An image with a smaller part outside the earli
 
 
 class KrylovSolver:
-    def __init__(self, size: int) -> None:
-        # The matrix maps each direction to its image, and the images are orthonormal.
-        self._directions, self._images = np.empty((2, DIRECTION_LIMIT, size))
-        self.direction_count = 0
+    """A solution is a combination of the vectors that the matrix has multiplied, given by their weights.
 
-    def solve_system(
-        self, multiply_matrix: Callable[[FloatArray], FloatArray], right_hand_side: FloatArray, tolerance: float
+    The caller can therefore combine any linear function of those vectors, without evaluating it again.
+    """
+
+    def __init__(self, size: int) -> None:
+        # The images are orthonormal. Each is that of the vectors with the weights in its row of ``_combinations``.
+        self._images, self._combinations = np.empty((DIRECTION_LIMIT, size)), np.zeros((DIRECTION_LIMIT,) * 2)
+        self._direction_count = 0
+
+    def compute_weights(
+        self, multiply_matrix: Callable[[int, FloatArray], FloatArray], right_hand_side: FloatArray, tolerance: float
     ) -> FloatArray:
-        """Return a solution whose residual has a 2-norm of at most ``tolerance``. The matrix must not change."""
-        directions, images, count = self._directions, self._images, self.direction_count
+        """Return the weights of a solution whose residual has a 2-norm of at most ``tolerance``.
+
+        ``multiply_matrix`` takes a vector and, before it, the index of its weight. The matrix must not change.
+        """
+        images, combinations, count = self._images, self._combinations, self._direction_count
         coefficients = images[:count] @ right_hand_side
-        solution, residual = coefficients @ directions[:count], right_hand_side - coefficients @ images[:count]
+        weights, residual = coefficients @ combinations[:count], right_hand_side - coefficients @ images[:count]
         while (residual_norm := np.linalg.norm(residual)) > tolerance and count < DIRECTION_LIMIT:
-            direction = residual / residual_norm
-            image = multiply_matrix(direction)
+            image = multiply_matrix(count, residual / residual_norm)
             coefficients = images[:count] @ image
-            image, direction = image - coefficients @ images[:count], direction - coefficients @ directions[:count]
+            image -= coefficients @ images[:count]
             if not (norm := np.linalg.norm(image)) > _SMALLEST_NEW_FRACTION:
                 break
-            images[count], directions[count] = image / norm, direction / norm
+            images[count], combinations[count] = image / norm, -(coefficients / norm) @ combinations[:count]
+            combinations[count, count] = 1 / norm
             length = images[count] @ residual
-            solution += length * directions[count]
+            weights += length * combinations[count]
             residual -= length * images[count]
             count += 1
-        self.direction_count = count
-        return solution
+        self._direction_count = count
+        return weights[:count]

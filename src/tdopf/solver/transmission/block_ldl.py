@@ -77,6 +77,7 @@ class BlockLDL:
         columns = np.empty((PARTITION_COUNT, vertex_count), np.uint32)
         self._arrays = _Factorization(self._pattern, self.diagonal, self.off_diagonal, self._factor, pivots, columns)
         self._separator = range(self._pattern.partition_start[-1], vertex_count)
+        self._largest_group = int(np.diff(self._pattern.group_start).max())
         # One vector per row, and then each partition's terms of the separator's rows.
         self._work = np.empty((vertex_count + PARTITION_COUNT * len(self._separator), 4))
 
@@ -84,16 +85,10 @@ class BlockLDL:
         """Return the number of negative eigenvalues, or ``None`` if a pivot block is singular."""
         counts = np.empty(PARTITION_COUNT, np.int64)
         self._runner.run_tasks(_factor_partition, self._arrays, counts)
-        if SINGULAR in counts:
-            return None
-        negative_count = int(counts.sum())
-        for start in self._separator[::_PANEL_ROW_COUNT]:
-            stop = min(start + _PANEL_ROW_COUNT, self._separator.stop)
-            self._runner.run_tasks(_update_panel, self._arrays, start, stop)
-            if (count := _factor_rows(self._arrays, 0, start, stop, start)) == SINGULAR:
-                return None
-            negative_count += count
-        return negative_count
+        for offset in range(0, self._largest_group, _PANEL_ROW_COUNT):
+            self._runner.run_tasks(_update_panels, self._arrays, offset, counts)
+            self._runner.run_tasks(_factor_panel, self._arrays, offset, counts)
+        return None if SINGULAR in counts else int(counts.sum())
 
     def refactor_matrix(self, is_changed: BoolArray) -> bool:
         """Update the factors on this thread; return False if a pivot block is singular.
@@ -111,6 +106,8 @@ class BlockLDL:
 
     def compute_inverse_diagonal(self, vertices: IntegerArray, component: int) -> FloatArray:
         """Return the inverse's diagonal entry for ``component`` of ``vertices``. This overwrites the factors."""
+        if not len(vertices):
+            return np.empty(0)
         is_selected = _mark_ancestor_rows(self._pattern, np.bincount(vertices, minlength=len(self.diagonal)) > 0)
         row_length = int(np.diff(self._pattern.row_start).max()) + _BLOCKS_PER_PAGE
         scratch = allocate_blocks(PARTITION_COUNT * row_length).reshape(PARTITION_COUNT, row_length, 4, 4)
@@ -125,7 +122,7 @@ class BlockLDL:
         arguments, solution = (self._pattern, self._factor, self._work), np.empty(right_hand_side.shape)
         right_hand_side = np.ascontiguousarray(right_hand_side)
         self._runner.run_tasks(_reduce_partition, *arguments, right_hand_side)
-        _solve_separator(*arguments, right_hand_side, solution)
+        self._runner.run_tasks(_solve_separator, *arguments, right_hand_side, solution)
         self._runner.run_tasks(_solve_partition, *arguments, solution)
         return solution
 
@@ -192,12 +189,34 @@ def _factor_partition(task: int, arrays: _Factorization, counts: IntegerArray) -
     counts[task] = _factor_rows(arrays, task, starts[task] + 0, starts[task + 1] + 0, mark_nonnegative(0))
 
 
+@compile_inline
+def _find_panel(pattern: FactorPattern, group: int, offset: int) -> tuple[int, int]:
+    """Return the range of the panel that starts ``offset`` rows into ``group``. It is empty beyond the group's end."""
+    start, stop = pattern.group_start[group] + offset, pattern.group_start[group + 1] + 0
+    return min(start, stop), min(start + _PANEL_ROW_COUNT, stop)
+
+
 @compile_tasks
-def _update_panel(task: int, arrays: _Factorization, start: int, stop: int) -> None:
-    for offset in select_range(task, stop - start):
-        row = mark_nonnegative(start + offset)
-        _load_rows(arrays, row, row + 1)
-        set_block(arrays.factor.inverse, row, _update_row(arrays, task, row, mark_nonnegative(0), start))
+def _update_panels(task: int, arrays: _Factorization, offset: int, counts: IntegerArray) -> None:
+    """Load one panel of each group, and subtract the terms of the rows before it."""
+    for group in range(PARTITION_COUNT):
+        if counts[group] == SINGULAR:
+            return
+    for group in range(PARTITION_COUNT):
+        start, stop = _find_panel(arrays.pattern, group, offset)
+        for index in select_range(task, stop - start):
+            row = mark_nonnegative(start + index)
+            _load_rows(arrays, row, row + 1)
+            set_block(arrays.factor.inverse, row, _update_row(arrays, task, row, mark_nonnegative(0), start))
+
+
+@compile_tasks
+def _factor_panel(task: int, arrays: _Factorization, offset: int, counts: IntegerArray) -> None:
+    """After a singular pivot in any task, the factor is meaningless."""
+    if counts[task] != SINGULAR:
+        start, stop = _find_panel(arrays.pattern, task, offset)
+        count = _factor_rows(arrays, task, start, stop, start)
+        counts[task] = SINGULAR if count == SINGULAR else counts[task] + count
 
 
 @compile_kernel
@@ -282,15 +301,21 @@ def _reduce_partition(
     _substitute_forward(pattern, factor, work, right_hand_side, start, stop, (task + 1) * separator_count)
 
 
-@compile_in_place
+@compile_tasks
 def _solve_separator(
-    pattern: FactorPattern, factor: Factor, work: FloatArray, right_hand_side: FloatArray, solution: FloatArray
+    task: int,
+    pattern: FactorPattern,
+    factor: Factor,
+    work: FloatArray,
+    right_hand_side: FloatArray,
+    solution: FloatArray,
 ) -> None:
-    start, stop = pattern.partition_start[PARTITION_COUNT] + 0, len(pattern.order)
+    start, stop = pattern.group_start[task] + 0, pattern.group_start[task + 1] + 0
+    separator_count = len(pattern.order) - pattern.partition_start[PARTITION_COUNT]
     for row in range(start, stop):
         total = get_vector(_ZERO_BLOCK, 0)
         for partition in range(PARTITION_COUNT):
-            total = total + get_vector(work, row + (partition + 1) * (stop - start))
+            total = total + get_vector(work, row + (partition + 1) * separator_count)
         set_vector(work, row, total)
     _substitute_forward(pattern, factor, work, right_hand_side, start, stop, mark_nonnegative(0))
     _substitute_backward(pattern, factor, work, solution, start, stop)

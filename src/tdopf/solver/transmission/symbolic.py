@@ -21,11 +21,13 @@ ROW_OVERHEAD = 60  # The cost of one pivot block, in block updates.
 class FactorPattern(NamedTuple):
     """The strictly upper triangular factor's blocks, stored by row. Rows and columns are in elimination order.
 
-    The rows start with mutually independent partitions, each a set of elimination subtrees. Separator rows follow.
+    The rows start with mutually independent partitions, each a set of elimination subtrees. Separator rows follow,
+    in mutually independent groups, each of which has those of whole islands.
     """
 
     order: UnsignedArray  # The vertex of each row.
     partition_start: UnsignedArray  # The last entry is the first separator row.
+    group_start: UnsignedArray  # The last entry is the row count.
     row_start: UnsignedArray
     block_column: UnsignedArray
     column_start: UnsignedArray  # The same blocks listed by column, with ascending rows.
@@ -57,7 +59,7 @@ def _analyze_graph(vertex_count: int, edge_bytes: bytes) -> FactorPattern:
     # A postorder has the same fill and makes each subtree contiguous in memory. So have the partitions.
     order, parent, block_count = _permute_tree(_rank_in_postorder(parent), order, parent, block_count)
     partition = _partition_tree(parent, block_count)
-    partition_start, rank = _rank_by_key(partition, PARTITION_COUNT + 1)
+    starts, rank = _rank_by_key(_group_separator(parent, partition), 2 * PARTITION_COUNT)
     order, parent, block_count = _permute_tree(rank, order, parent, block_count)
 
     row_start = np.append(0, block_count.cumsum())
@@ -70,7 +72,8 @@ def _analyze_graph(vertex_count: int, edge_bytes: bytes) -> FactorPattern:
     edge_order = _invert_permutation(rank)
     arrays = {
         "order": order,
-        "partition_start": partition_start[:-1],
+        "partition_start": starts[: PARTITION_COUNT + 1],
+        "group_start": starts[PARTITION_COUNT:],
         "row_start": row_start,
         "block_column": block_column,
         "column_start": column_start,
@@ -122,6 +125,13 @@ def _partition_tree(parent: IntegerArray, block_count: IntegerArray) -> IntegerA
         if critical_cost < best_cost:
             best_cost, best_partition = critical_cost, partition
     return best_partition
+
+
+def _group_separator(parent: IntegerArray, partition: IntegerArray) -> IntegerArray:
+    """Return ``partition``, in which each separator row has ``PARTITION_COUNT`` plus its group."""
+    is_separator = partition == PARTITION_COUNT
+    is_root = is_separator & (parent < 0)
+    return partition + is_separator * ((is_root.cumsum() - is_root) % PARTITION_COUNT)
 
 
 @compile_kernel

@@ -89,9 +89,9 @@ class Elimination(ABC):
 
 class CoupledStep(NamedTuple):
     solution: FloatArray  # Of the condensed system.
-    variables: IntegerArray  # Distinct indices in x,
-    steps: FloatArray  # and what they move by in addition to the expansion of ``solution``.
+    add_steps: Callable[[FloatArray], None]  # Completes dx, given the expansion of ``solution``.
     row_steps: FloatArray  # The derivative of the family's rows along the whole step.
+    guess: FloatArray  # The part of ``solution`` from which the iterative method can start for a similar system.
 
 
 class IterativeElimination(Elimination):
@@ -105,11 +105,12 @@ class IterativeElimination(Elimination):
         solve_condensed: Callable[[FloatArray], FloatArray],
         force_unknown: IntegerArray | None,
         error: float,
+        guess: FloatArray | None,
     ) -> CoupledStep:
         """Solve the condensed system with these terms, well within the point's ``error`` in per unit.
 
         It may overwrite ``right_hand_side``, and the proxies' forces in ``gradient`` are still missing.
-        ``force_unknown`` is that of the border, if there is one.
+        ``force_unknown`` is that of the border, if there is one. ``guess`` is that of an earlier ``CoupledStep``.
         """
 
     def add_matrix_terms(self, diagonal: FloatArray, edge_blocks: FloatArray) -> None: ...
