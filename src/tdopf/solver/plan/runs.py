@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 from enum import StrEnum
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -35,7 +35,21 @@ _ITERATION_LIMIT = 120  # Of a run that is not the cold one.
 # Of a large plan's N-1 passes; see ``SecurityOptions``.
 _COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 0.1, 0.03
 # A warm start's barrier, per pu of the carried rows' total violation.
-_BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (1e-3, 0.3)
+_BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (0.03, 0.3)
+# Of a large secured warm or cold run, whose N-1 rows are far less accurate than these tolerances. A few of its many
+# inequalities shorten every step, and a further direction costs more than it gains unless the step is very short.
+# See journal/decisions/plan-latency.md.
+_LARGE_RUN_OPTIONS: dict[str, Any] = {
+    "primal_tolerance": 1e-2,
+    "dual_tolerance": 1e-4,
+    "master_dual_tolerance": 1e-4,
+    "worst_dual_tolerance": 0.1,
+    "final_barrier_range": (1e-6, 1e-6),
+    "overshoot": 2.0,
+    "accepted_error": 1.0,
+    "direction_limit": 2,
+    "smallest_admitted_length": 0.1,
+}
 
 
 class Start(StrEnum):
@@ -168,4 +182,5 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
         relative_gap=_RELATIVE_GAP,
         largest_relative_gap=_RELATIVE_GAP,
     )
+    options = replace(options, **_LARGE_RUN_OPTIONS) if start in (Start.WARM, Start.COLD) else options
     return replace(options, security=security, barrier_growth=0.0)
