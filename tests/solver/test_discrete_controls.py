@@ -4,6 +4,7 @@ import itertools
 import json
 from contextlib import suppress
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,7 +14,9 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast, pack_overrides
+from tdopf.solver.feeder import solver as feeder_solver
 from tdopf.solver.feeder.devices import DeviceRange
+from tdopf.solver.feeder.rounding import round_devices
 from tdopf.solver.feeder.trial_problem import minimize_trial_cost
 from tdopf.solver.feeder.trials import TrialSolver
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
@@ -269,10 +272,10 @@ def test_holding_starts_from_the_last_solution_and_unprofitable_steps_get_no_tri
     result = pool.solve_grid()
     trials, solve_trial = [], TrialSolver.solve_trial
 
-    def record_trial(self, positions, start):
+    def record_trial(self, positions, start, cutoff):
         expected_merit = solve_trial(self, positions, self.relaxed).merit
         self.trials.clear()
-        trials.append(trial := solve_trial(self, positions, start))
+        trials.append(trial := solve_trial(self, positions, start, cutoff))
         assert positions != tuple(map(DeviceRange.find_nearest_position, self.ranges, self.relaxed.values))
         assert start is not self.relaxed
         assert trial.merit == pytest.approx(expected_merit, abs=0.1 * self.operation_cost)
@@ -283,6 +286,28 @@ def test_holding_starts_from_the_last_solution_and_unprofitable_steps_get_no_tri
     pool.solve_grid(warm_start=result.warm_start)
     assert len(trials) == 1
     np.testing.assert_allclose(solver.get_solution().device_setting, conditions.device_setting)
+
+
+@pytest.mark.parametrize("feeder_name", ["regulators", "open_delta"])
+def test_relaxed_cost_is_that_of_a_trial_at_the_relaxed_settings(grid, monkeypatch, feeder_name):
+    """Otherwise its tangent plane is too low to end a search, or so high that it ends the search too early."""
+    load_kernels()
+    errors = []
+
+    def measure_error_and_round(subproblem, ranges, operation_cost, *arguments):
+        state, values = subproblem.export_state(), subproblem.control[subproblem.first_ratio :].tolist()
+        solver = TrialSolver(subproblem, [SimpleNamespace(values=[each], step_counts=[0]) for each in values], 0.0)
+        trial = solver.solve_trial((0,) * len(values), solver.relaxed)
+        errors.append(abs(trial.cost - solver.relaxed.cost) / solver.smallest_gain)
+        subproblem.import_state(state)
+        return round_devices(subproblem, ranges, operation_cost, *arguments)
+
+    monkeypatch.setattr(feeder_solver, "round_devices", measure_error_and_round)
+    grid = enable_discrete_controls(select_feeder(grid, feeder_name))
+    pool = RecordingPool(grid)
+    pool.solvers[0].begin_case(apply_overrides(grid.feeders[0], FeederOverrides({}), grid.header.settings), None)
+    pool.solve_grid()
+    assert errors[0] < 1
 
 
 def fail_runs(monkeypatch, failure_count, feeder_index):

@@ -315,6 +315,14 @@ def test_warm_standalone_solve_gives_the_cold_bounds_without_a_search(tmp_path, 
         assert search.called == (index == 0)
 
 
+def test_warm_standalone_solve_with_a_clear_excess_needs_no_idle_power_flow(tmp_path, monkeypatch):
+    grid = create_grid(tmp_path, FIXED_BUS, INVERTER, ohms=0.3, amps=100)
+    monkeypatch.setattr(emergency_bounds, "solve_power_flow", power_flow := Mock(wraps=standalone.solve_power_flow))
+    for _, warm in compute_consecutive_bounds(grid, [1.0, 1.03, 0.98]):
+        assert warm.exceeded_kinds.tolist() == [False, False, True]
+    assert power_flow.call_count == 1
+
+
 def test_warm_standalone_solve_moves_a_tap_that_avoids_the_excess(tmp_path):
     grid = create_grid(tmp_path, FIXED_BUS, REGULATOR, ohms=3.0)
     for cold, warm in compute_consecutive_bounds(grid, [0.9, 1.2, 3.0, 1.0]):

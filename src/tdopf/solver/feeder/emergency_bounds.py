@@ -7,7 +7,6 @@ Every bound is a function of the case's conditions, its warm start and an ``Allo
 are only cached, and are no part of a checkpoint.
 """
 
-from collections.abc import Callable
 from copy import copy
 from functools import cached_property
 from typing import NamedTuple
@@ -35,6 +34,7 @@ from tdopf.solver.feeder.violations import apply_bounds
 
 _UNLIMITED = (0.0, 100.0, 1e3)  # For a feeder without a power flow at the nominal voltage.
 _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accurately.
+_CLEAR_EXCESS = 0.01  # In pu of a voltage, or as a part of a current limit.
 # As an undervoltage deepens, currents peak where loads become impedances. A lower bound traps a run beyond that peak.
 _UNDERVOLTAGE_CURRENT_FACTOR = 1.25
 _SMALLEST_PENALIZED_MVA = 50.0  # In a diagnosis, a smaller feeder's violations have the slope of this size.
@@ -83,22 +83,16 @@ class EmergencyBounds:
     @cached_property
     def _nominal_state(self) -> StandaloneState | None:
         """A power flow that meets the emergency limits, or else the one with the smallest excesses."""
-        inputs, voltage = (self._formulation, self._conditions), self._voltages.nominal
-        if (idle := solve_power_flow(*inputs, voltage)) and self._meets_limits(idle):
-            return idle
-        self._states[voltage] = self._minimize_excesses(voltage, self.warm_start, idle, self._meets_limits)
-        return self._states[voltage] or idle
-
-    def _minimize_excesses(
-        self,
-        voltage: float,
-        iterate: FloatArray | None,
-        start: StandaloneState | None,
-        is_sufficient: Callable[[StandaloneState], bool] | None = None,
-    ) -> StandaloneState | None:
-        inputs = (self._formulation, self._conditions, self._limits, voltage)
-        state = None if iterate is None else continue_minimum(*inputs, iterate, is_sufficient)
-        return state or minimize_excesses(*inputs, start, is_sufficient)
+        inputs, voltage, state = (self._formulation, self._conditions), self._voltages.nominal, None
+        if self.warm_start is not None:
+            state = continue_minimum(*inputs, self._limits, voltage, self.warm_start, self._meets_limits)
+        # The idle power flow cannot meet a limit that the minimum exceeds by a clear margin.
+        if not (state and state.values.find_exceeded_kinds(self._stated, _CLEAR_EXCESS).any()):
+            if (idle := solve_power_flow(*inputs, voltage)) and self._meets_limits(idle):
+                return idle
+            state = state or minimize_excesses(*inputs, self._limits, voltage, idle, self._meets_limits)
+        self._states[voltage] = state
+        return state or idle
 
     def _meets_limits(self, state: StandaloneState) -> bool:
         return not state.values.find_exceeded_kinds(self._stated, _TOLERANCE).any()
@@ -123,7 +117,9 @@ class EmergencyBounds:
     def _solve_standalone(self, voltage: float) -> StandaloneState | None:
         start = self._nominal_state
         if voltage not in self._states:
-            self._states[voltage] = self._minimize_excesses(voltage, start.iterate if start else None, start)
+            inputs = (self._formulation, self._conditions, self._limits, voltage)
+            state = continue_minimum(*inputs, start.iterate) if start and start.iterate is not None else None
+            self._states[voltage] = state or minimize_excesses(*inputs, start)
         return self._states[voltage]
 
     def _find_reference_state(self, voltage: float) -> StandaloneState | None:

@@ -3,6 +3,7 @@
 import math
 
 from tdopf.solver.feeder.kernels.context import get_options, get_response, get_scalars
+from tdopf.solver.feeder.kernels.inequalities import condense_inequalities
 from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, NEWTON, unpack_arrays
 from tdopf.solver.feeder.kernels.linearization import linearize_iterate
 from tdopf.solver.feeder.kernels.newton import compute_step, take_step
@@ -22,6 +23,12 @@ def compute_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost) -> float
     scalars, (_, p, q), (voltage, penalty, smallest, largest) = get_scalars(arrays), get_response(arrays), voltage_cost
     rise, cost = scalars.voltage - voltage, scalars.lagrangian + scalars.marginal_p * p[-1] + scalars.marginal_q * q[-1]
     return cost + rise * (penalty * rise / 2 - (largest if rise < 0 else smallest))
+
+
+@compile_in_place
+def sum_inequality_terms(arrays: PackedArrays, barrier: float) -> float:
+    """Return the inequalities' part of the linearized iterate's Lagrangian, if it had this ``barrier``."""
+    return condense_inequalities(arrays, barrier, get_scalars(arrays).softness, (0.0, 0.0))[2]
 
 
 @compile_subroutine
