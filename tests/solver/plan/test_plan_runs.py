@@ -1,10 +1,13 @@
 """The Newton step, the warm starts, the failures and the N-1 rows of a plan."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tdopf.model.plan import PlanFailure
 from tdopf.model.security import SecurityPolicy
+from tdopf.model.transmission import CostCurves
 from tdopf.solver.interface import SolveError
 from tdopf.solver.plan import chain_elimination
 from tdopf.solver.plan.horizon_model import HorizonModel
@@ -76,7 +79,11 @@ def test_observer_can_abandon_a_plan():
 
 
 def test_deadline_during_a_search_keeps_the_converged_plan():
-    horizon = update_interval(create_one_bus_horizon([100] * 9, [20]), 1, "generators", 0, cost_polynomial=[0, -99, 0])
+    horizon = create_one_bus_horizon([100] * 9, [20])
+    paid_q = CostCurves(np.tile([0.0, -99.0, 0.0], (5, 1)), np.empty(0, np.int32), np.empty(0), np.empty(0))
+    first, second, *others = horizon.networks
+    second = replace(second, generators=replace(second.generators, reactive_cost=paid_q))
+    horizon = replace(horizon, networks=(first, second, *others))
     expected = solve_plan(horizon)
     first_count = int(expected.solve_path[0].rpartition(":")[2])
     assert expected.solve_path[1].startswith("plan_search")

@@ -3,12 +3,12 @@
 At light load, flows absorb a region's reactive surplus in either direction. The importing minimum can become
 infeasible, and the dispatches between it and the exporting one do so earlier. Between two long intervals a plan would
 step over those, and so postpone the crossing in every case. While it *crosses*, every ramp is that of one short step,
-and each case stays near the *route* of the last one. Otherwise it would return, as the distant minimum is still dearer.
+and the region's generators stay near the first plan's *route*. Otherwise they would return to the cheaper minimum.
 """
 
 import math
-from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -29,28 +29,35 @@ from tdopf.solver.transmission.formulation import get_generator_entries
 from tdopf.solver.transmission.problem import compute_nominal_ranges
 
 _NEAR_HOURS = 1.0  # A crossing takes less, so an interval that starts later is no reason to begin one.
-# The dispatches between two minima are infeasible soon after the distant one has become the cheaper. So a crossing
-# begins if it would be this long after the searched interval, or after this multiple of that interval's offset.
+# The dispatches between two minima become infeasible hours before the present one does. So the minima are compared at
+# the load's trend this long after the searched interval, or after this multiple of that interval's offset.
 _TREND_HOURS, _LARGEST_TREND_RATIO = 2.0, 4.0
-_SURPLUS_PRICE_RATIO = 2.0  # Of the reference price. A price of P or Q below minus this starts a search.
+# A *surplus level* is minus an interval's lowest price of Q. These are multiples of the reference price.
+_MILD_LEVEL, _SEVERE_LEVEL = 0.5, 2.0
+_REGIONAL_LEVEL_FRACTION = 0.1  # A bus with this part of the highest level is in the region of the surplus.
 _SMALLEST_GAIN = 1e-3  # Of an interval's cost.
 _ITERATION_LIMIT = 40  # Of each run of one interval.
 _TOLERANCES: dict[str, Any] = {"final_barrier_range": (1e-5, 1e-5), "primal_tolerance": 1e-3, "dual_tolerance": 1e-4}
 _LARGEST_STEP_COUNT, _CASES_PER_STEP = 12, 1.5
-_LARGEST_PRICE_RATIO = 0.8  # A distant minimum relieves a surplus only if the lowest price falls to this part.
 _LEVEL_GROWTH, _LARGEST_SKIPPED_COUNT = 1.5, 2
 
 
 class Target(NamedTuple):
     interval: int
     p_pu: FloatArray  # Per row of an island's formulation.
-    is_cheaper: bool = True
+    is_regional: BoolArray  # Per row. Only those follow the route, and the others balance the load.
 
 
 class PlannedInterval(NamedTuple):
     p_pu: FloatArray
-    prices: FloatArray  # Of P and Q at each bus, in $/h per unit.
     has_shortage: bool  # Otherwise it shows that the interval is feasible near ``p_pu``.
+
+
+class _Minimum(NamedTuple):
+    cost: float  # With penalties. It is infinite if the run has failed.
+    p_pu: FloatArray  # After a failure, that of the start.
+    level: float = math.inf  # Of its surplus, in reference prices.
+    is_regional: BoolArray = np.zeros(1, np.bool_)
 
 
 class CrossingState(NamedTuple):
@@ -61,28 +68,28 @@ class CrossingState(NamedTuple):
     skipped_count: float = 0.0
     rejection_count: float = 0.0
     searched_level: float = 0.0
-    route_pu: FloatArray = np.empty((0, 0))  # While it crosses: the last plan's P, [interval, row of an island].
+    # While it crosses, [2, interval, row of an island]: the last plan's P, and the route, with NaN outside the region.
+    schedules_pu: FloatArray = np.empty((2, 0, 0))
 
     def encode_state(self) -> bytes:
-        return np.concatenate([self[:-1], self.route_pu.shape, self.route_pu], axis=None).tobytes()
+        return np.concatenate([self[:-1], self.schedules_pu.shape[1:], self.schedules_pu], axis=None).tobytes()
 
     @classmethod
     def decode_state(cls, data: bytes) -> tuple["CrossingState", bytes]:
         """Return the state at the start of ``data``, and the remaining bytes."""
         values, start = np.frombuffer(data), len(cls._fields) + 1
-        *counts, row_count, column_count = values[:start].tolist()
-        end = start + int(row_count * column_count)
-        return cls._make([*counts, values[start:end].reshape(int(row_count), int(column_count))]), values[
-            end:
-        ].tobytes()
+        *counts, interval_count, row_count = values[:start].tolist()
+        shape = (2, int(interval_count), int(row_count))
+        end = start + math.prod(shape)
+        return cls._make([*counts, values[start:end].reshape(shape)]), values[end:].tobytes()
 
-    def shift_route(self, horizon: Horizon, row_count: int) -> FloatArray | None:
-        """Return the route with its near intervals one step further, if it is in use and has ``row_count`` rows."""
-        if not self.crossing_count or self.route_pu.shape[1] != row_count:
+    def shift_schedules(self, horizon: Horizon, row_count: int) -> FloatArray | None:
+        """Return both with their near intervals one step further, if they are in use and have ``row_count`` rows."""
+        if not self.crossing_count or self.schedules_pu.shape[2] != row_count:
             return None
         index = np.arange(len(horizon.networks))
         index += index < count_near_intervals(horizon.duration_hours) - 1
-        return self.route_pu[index.clip(max=len(self.route_pu) - 1)]
+        return self.schedules_pu.take(index, axis=1, mode="clip")
 
     def is_search_due(self, near_level: float) -> bool:
         return not self.skipped_count or near_level > _LEVEL_GROWTH * self.searched_level
@@ -101,18 +108,20 @@ def count_near_intervals(duration_hours: FloatArray) -> int:
     return max(int(np.count_nonzero(duration_hours.cumsum() - duration_hours < _NEAR_HOURS - 1e-9)), 2)
 
 
-def compute_surplus_levels(prices: FloatArray, options: SolverOptions, is_suspected: BoolArray | bool) -> FloatArray:
-    """Return the magnitude of each advisory interval's most negative price if that is extreme, and otherwise 0.
+def compute_surplus_levels(
+    q_prices: FloatArray, load_mvar: FloatArray, near_count: int, options: SolverOptions
+) -> FloatArray:
+    """Return the level of each interval whose surplus calls for a search, and 0 for the others.
 
-    ``prices`` are [interval, price], of a cost weight of 1. Congestion makes some negative, but others more positive.
-    That does not count in an interval that ``is_suspected``.
+    ``q_prices`` are [interval, bus], of a cost weight of 1, and ``load_mvar`` has each interval's total.
+    Congestion and priced excesses cause negative prices too. Those are also in the binding interval, or else come with
+    a rising load and with larger positive prices.
     """
-    level = -prices.min(axis=1)
-    level[
-        level
-        < np.maximum(np.where(is_suspected, 0.0, prices.max(axis=1)), _SURPLUS_PRICE_RATIO * options.reference_price)
-    ] = level[0] = 0.0
-    return level
+    level, is_near = -q_prices.min(axis=1), np.arange(len(q_prices)) < near_count
+    is_surplus = level > np.where(is_near, _MILD_LEVEL, _SEVERE_LEVEL) * options.reference_price
+    is_surplus &= level > _LEVEL_GROWTH * level[0]
+    is_surplus &= (load_mvar < load_mvar[0]) | (level > q_prices.max(axis=1))
+    return np.where(is_surplus, level, 0.0)
 
 
 def list_searched_intervals(levels: FloatArray, near_count: int) -> list[int]:
@@ -129,46 +138,58 @@ def search_target(
     observe: Observer | None,
     path: SolvePath,
 ) -> Target | None:
-    """Return another minimum of ``interval`` alone, if it relieves the surplus of the one near ``planned``.
+    """Return another minimum of ``interval`` alone, if it is cheaper than a severe surplus near ``planned``.
 
-    The runs start from the mirrored dispatch, and cold.
-    For a near interval, both costs are extrapolated by their prices along the horizon's trend of the load.
+    For a near interval, both are compared at a later load on the horizon's trend, which is nearer if none is feasible.
     """
     options = replace(options, iteration_limit=_ITERATION_LIMIT, restoration_limit=0, **_TOLERANCES)
-    problem, durations = model.build_interval_problem(interval, options), model.horizon.duration_hours
-    iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), path)
-    first, own = model.islands[0].buses, model.islands[interval].buses
-    load_change = np.column_stack([own.load_mw - first.load_mw, own.load_mvar - first.load_mvar]) / model.base_mva
-    load_change *= (interval < count_near_intervals(durations)) * min(
-        _TREND_HOURS / durations[:interval].sum(), _LARGEST_TREND_RATIO
-    )
 
-    def find_minimum(barrier: float, dispatch: FloatArray | None) -> float:
-        with suppress(ConvergenceError):
+    @cache
+    def create_iterate(trend_ratio: float) -> CoupledIterate:
+        problem = model.build_interval_problem(interval, options, trend_ratio)
+        return CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), path)
+
+    def find_minimum(trend_ratio: float, barrier: float, dispatch: FloatArray | None) -> _Minimum:
+        iterate = create_iterate(trend_ratio)
+        try:
             iterate.start(barrier, None, ObjectiveWeights(options.extreme_cost_weight), (), dispatch)
             follow_central_path(iterate, options, observe, revise=check_prices)
-            return iterate.compute_objective() + float((iterate.master.y * load_change).sum()) / iterate.cost_scale
-        return math.inf
+        except ConvergenceError:
+            return _Minimum(math.inf, np.empty(0) if dispatch is None else dispatch)
+        levels = -iterate.master.y[:, 1] / (iterate.weights.cost * options.reference_price)
+        is_regional = levels[iterate.problem.formulation.generator_bus] >= _REGIONAL_LEVEL_FRACTION * levels.max()
+        return _Minimum(iterate.compute_objective(), iterate.master.generation[:, 0].copy(), levels.max(), is_regional)
 
     if planned is None:
-        is_found = math.isfinite(find_minimum(options.cold_barrier, None))
-        return Target(interval, iterate.master.generation[:, 0].copy()) if is_found else None
-    midpoint_pu = get_generator_entries(problem.formulation, compute_nominal_ranges(problem.formulation)[0])[:, 0]
-    lowest = planned.prices.argmin()
-    for dispatch in (2 * midpoint_pu - planned.p_pu, None):
-        if math.isinf(cost := find_minimum(options.cold_barrier, dispatch)):
-            continue
-        target = Target(interval, iterate.master.generation[:, 0].copy())
-        tolerated_price = min(iterate.master.y.flat[lowest] / iterate.cost_scale, 0.0) / _LARGEST_PRICE_RATIO
-        if planned.prices[lowest] < tolerated_price and count_steps(model, target.p_pu, planned.p_pu) > 1:
+        cold = find_minimum(0.0, options.cold_barrier, None)
+        return Target(interval, cold.p_pu, np.ones(len(cold.p_pu), np.bool_)) if math.isfinite(cold.cost) else None
+    present = find_minimum(0.0, options.local_search_barrier, planned.p_pu)
+    if present.level < _MILD_LEVEL / 2:  # Ramps or N-1 rows have caused the plan's prices.
+        return None
+    if math.isinf(present.cost) and not planned.has_shortage:
+        return None
+    formulation = create_iterate(0.0).problem.formulation
+    midpoint_pu = get_generator_entries(formulation, compute_nominal_ranges(formulation)[0])[:, 0]
+    for trend_ratio in _list_trend_ratios(model.horizon.duration_hours, interval):
+        own = find_minimum(trend_ratio, options.local_search_barrier, planned.p_pu) if trend_ratio else present
+        starts = (2 * midpoint_pu - own.p_pu, None) if own.level > _SEVERE_LEVEL else ()
+        others = (find_minimum(trend_ratio, options.cold_barrier, dispatch) for dispatch in starts)
+        if other := next((each for each in others if each.cost + _SMALLEST_GAIN * abs(each.cost) < own.cost), None):
+            other = find_minimum(0.0, options.cold_barrier, other.p_pu) if trend_ratio else other
+            step_count = min(count_steps(model, other.p_pu, each.p_pu) for each in (present, planned))
+            target = Target(interval, other.p_pu, other.is_regional | own.is_regional | present.is_regional)
+            return target if math.isfinite(other.cost) and step_count > 1 else None
+        if math.isfinite(own.cost):
             break
-    else:
-        return None
-    if math.isinf(own_cost := find_minimum(options.local_search_barrier, planned.p_pu)):
-        return target if planned.has_shortage else None
-    if iterate.master.y.flat[lowest] / iterate.cost_scale >= tolerated_price:  # Without the ramps and the N-1 rows.
-        return None
-    return target._replace(is_cheaper=cost + _SMALLEST_GAIN * abs(cost) < own_cost)
+    return None
+
+
+def _list_trend_ratios(duration_hours: FloatArray, interval: int) -> list[float]:
+    """Return the values of ``trend_ratio`` for ``HorizonModel.build_interval_problem``, in descending order."""
+    if interval >= count_near_intervals(duration_hours):
+        return [0.0]
+    ratio = min(_TREND_HOURS / duration_hours[:interval].sum(), _LARGEST_TREND_RATIO)
+    return [ratio, ratio / 2, 0.0]
 
 
 def count_steps(model: HorizonModel, first_pu: FloatArray, second_pu: FloatArray) -> int:
@@ -180,8 +201,10 @@ def count_steps(model: HorizonModel, first_pu: FloatArray, second_pu: FloatArray
 
 
 def count_cases(model: HorizonModel, origin_pu: FloatArray, target: Target) -> int:
-    """Return how many further cases a crossing takes. Each may stay behind the last one's route."""
-    return math.ceil(_CASES_PER_STEP * count_steps(model, origin_pu, target.p_pu)) + 1
+    """Return how many further cases a crossing takes. The target may not be a minimum before its interval starts."""
+    durations = model.horizon.duration_hours
+    count = math.ceil(_CASES_PER_STEP * count_steps(model, origin_pu, target.p_pu)) + 1
+    return max(count, round(durations[: target.interval].sum() / durations[0]))
 
 
 def limit_route(model: HorizonModel, route_pu: FloatArray) -> FloatArray:

@@ -88,9 +88,18 @@ class HorizonModel:
         coupling = IntervalCoupling(chains, durations / durations.mean(), problem.bus_count)
         return problem.replace_formulation(problem.formulation, Constraints([*problem.constraints.families, coupling]))
 
-    def build_interval_problem(self, interval: int, options: SolverOptions) -> MasterProblem:
-        """Return the problem of one island, without its ramps and energy limits."""
-        return add_windows(MasterProblem(self.islands[interval], options), self.feeders.compute_windows(interval))
+    def build_interval_problem(self, interval: int, options: SolverOptions, trend_ratio: float = 0.0) -> MasterProblem:
+        """Return the problem of one island, without its ramps and energy limits.
+
+        Its loads change further by ``trend_ratio`` times their change since the binding interval.
+        """
+        island, first = self.islands[interval], self.islands[0].buses
+        buses = replace(
+            island.buses,
+            load_mw=island.buses.load_mw + trend_ratio * (island.buses.load_mw - first.load_mw),
+            load_mvar=island.buses.load_mvar + trend_ratio * (island.buses.load_mvar - first.load_mvar),
+        )
+        return add_windows(MasterProblem(replace(island, buses=buses), options), self.feeders.compute_windows(interval))
 
     def split_rows(self, values: FloatArray) -> FloatArray:
         """Return [interval, row of an island's formulation] of ``values``, which has the joined formulation's rows.

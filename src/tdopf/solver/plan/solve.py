@@ -115,23 +115,17 @@ class _PlanSolve:
     def _leave_surplus(self, first: Solution) -> Solution:
         """Return ``first``, or a solution in which its intervals with a surplus are in a better minimum."""
         model, iterate, dispatch = first.model, first.iterate, first.get_dispatch()
-        prices = iterate.master.y.reshape(model.interval_count, -1)
-        # Priced excesses after outages have extreme prices of both signs, so a falling load then stands for a surplus.
-        load_mw = np.array([each.buses.load_mw.sum() for each in model.islands])
-        is_suspected = (load_mw < load_mw[0]) & bool(first.passes)
-        levels = crossing.compute_surplus_levels(prices / iterate.weights.cost, iterate.options, is_suspected)
+        q_prices = iterate.master.y[:, 1].reshape(model.interval_count, -1) / iterate.weights.cost
+        load_mvar = np.array([each.buses.load_mvar.sum() for each in model.islands])
+        levels = crossing.compute_surplus_levels(q_prices, load_mvar, self._near_count, iterate.options)
         state, near_level = self._state, float(levels[: self._near_count].max())
         if not (levels.any() and state.is_search_due(near_level)):
             self._state = state.record_skipped_search() if levels.any() else CrossingState()
             return first
         self._state = state.record_rejection(near_level)
         for interval in crossing.list_searched_intervals(levels, self._near_count):
-            has_shortage = iterate.problem.shortage is not None
-            planned = PlannedInterval(dispatch[interval], prices[interval] / iterate.cost_scale, has_shortage)
+            planned = PlannedInterval(dispatch[interval], iterate.problem.shortage is not None)
             if not (target := self._search_target(model, interval, planned)):
-                continue
-            if not target.is_cheaper:  # It can be so in the next case.
-                self._state = CrossingState() if interval < self._near_count else self._state
                 continue
             if interval < self._near_count:
                 second = self._cross_to_target(Start.CROSSING, target, first)
@@ -149,16 +143,20 @@ class _PlanSolve:
 
     def _continue_crossing(self, model: HorizonModel) -> Solution | None:
         state = self._state
-        if (route_pu := state.shift_route(self._horizon, model.row_count)) is None:
+        if (schedules_pu := state.shift_schedules(self._horizon, model.row_count)) is None:
             return None
-        self._state, route_pu = CrossingState(), crossing.limit_route(model, route_pu)  # A result may have lagged.
-        model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count])
-        if not (solution := self._execute_run(Start.SHIFTED, model, route_pu)):
+        self._state = CrossingState()
+        start_pu, route_pu = (crossing.limit_route(model, each) for each in schedules_pu)  # A result may have lagged.
+        model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count].copy())
+        if not (solution := self._execute_run(Start.SHIFTED, model, start_pu)):
             return None
         if solution.compute_unserved_power()[0] > _UNSERVED_TOLERANCE_MW:  # The next step has become infeasible.
             self._path.record_stage("plan_comparison", Outcome.REJECTED)
             return None
-        self._state = CrossingState(state.crossing_count - 1, route_pu=solution.get_dispatch())
+        # A route that followed each solution would fall further behind in every case, so only its end does.
+        dispatch, end = solution.get_dispatch(), slice(self._near_count - 1, None)
+        np.copyto(route_pu[end], dispatch[end], where=~np.isnan(route_pu[end]))
+        self._state = CrossingState(state.crossing_count - 1, schedules_pu=np.array([dispatch, route_pu]))
         return solution
 
     def _recover_from_failures(self, model: HorizonModel) -> Solution | None:
@@ -177,7 +175,8 @@ class _PlanSolve:
         """Return None if the run fails, or if the dispatches on the way shed more load than ``first``."""
         model = HorizonModel(self._horizon)
         start_pu = crossing.limit_route(model, np.tile(target.p_pu, (model.interval_count, 1)))
-        route_pu = np.where(np.arange(model.interval_count)[:, None] < target.interval, np.nan, start_pu)
+        route_pu = np.where(target.is_regional, start_pu, np.nan)
+        route_pu[: target.interval] = np.nan
         model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count])
         if not (solution := self._execute_run(start, model, start_pu)):
             return None
@@ -188,7 +187,8 @@ class _PlanSolve:
             self._path.record_stage("plan_comparison", Outcome.REJECTED)
             return None
         dispatch = solution.get_dispatch()
-        self._state = CrossingState(crossing.count_cases(model, dispatch[0], target), route_pu=dispatch)
+        schedules_pu = np.array([dispatch, np.where(target.is_regional, dispatch, np.nan)])
+        self._state = CrossingState(crossing.count_cases(model, dispatch[0], target), schedules_pu=schedules_pu)
         return solution
 
     def _switch_far_intervals(self, first: Solution, target: Target) -> Solution | None:
