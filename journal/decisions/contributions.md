@@ -54,7 +54,7 @@ so that the submission fetches none. That change's own gain was not measured.
 
 ## Device positions that earlier rows have left
 
-Rows stated a tap of 1.1 together with a wider voltage limit. The next interval had neither, the tap could not return within `max_tap_moves`, and so that interval and all later ones were `infeasible`.
+This is open. Rows state a tap of 1.1 together with a wider voltage limit. The next interval has neither, the tap cannot return within `max_tap_moves`, and so that interval and all later ones are `infeasible`.
 Wider limits alone let a tap drift there over several intervals.
 
 | Option | Outcome |
@@ -62,7 +62,9 @@ Wider limits alone let a tap drift there over several intervals.
 | Refuse a `setting` beside wider limits | Misses the drift |
 | Start again from the position before the rows | Misses the drift too, and states a position that the device does not have |
 | Keep the wider limits until the tap has returned | Publishes voltages that nobody has permitted for that interval |
-| **Solve again without that feeder's move limits** | Chosen. It applies only if the failure names a feeder whose rows the last result merged. The stored initial state records it, so a new leader, a replay and the verifier agree |
+| Solve again without the move limits of a failing feeder whose rows the last result merged | Built in bea2f382, and reverted. Operators contribute in every interval, so the limit was never hard: after harmless rows, the region's own table was published with a move of nine steps at `max_tap_moves = 1` |
+| The same, only after rows with a `setting`, a `hold` or limits | Not built. An operator that reports its positions would still lose the limit |
+| Let contributions only narrow limits | Not built. It prevents the whole kind, but an operator could no longer state a real rating or voltage band |
 
-It gives up a limit on wear, as the exclusion of a true `setting` already does. It also applies if the region's own table needs the larger move, because nothing tells the two causes apart.
-Ramp origins and stored energy are physical, so the rows' effect on them stays.
+Once the position is published, every result of the next interval exceeds either the voltage limit or the move limit, and nothing may be exceeded unless the grid permits it.
+So the guarantee covers only the interval that the rows are for. `[emergency_limits]` publish the later ones as degraded while the tap returns.

@@ -38,11 +38,7 @@ def get_device_ranges(circuit: Circuit) -> FloatArray:
 
 
 def compute_device_bounds(
-    circuit: Circuit,
-    device_setting: FloatArray,
-    is_optimized: BoolArray,
-    settings: GridSettings,
-    ignores_move_limit: BoolArray | bool = False,
+    circuit: Circuit, device_setting: FloatArray, is_optimized: BoolArray, settings: GridSettings
 ) -> tuple[FloatArray, FloatArray]:
     """Return the lowest and highest whole setting that each device can reach from ``device_setting`` in one interval.
 
@@ -52,7 +48,6 @@ def compute_device_bounds(
     first, last, step = get_device_ranges(circuit).T
     device_counts = (len(circuit.regulators), len(circuit.capacitors))
     max_moves = np.repeat((settings.max_tap_moves, settings.max_capacitor_moves), device_counts)
-    max_moves = np.where(ignores_move_limit, np.inf, max_moves)
     position = (device_setting - first) / step
     lowest = np.ceil(np.maximum(position - max_moves, 0.0) - _POSITION_TOLERANCE)
     highest = np.floor(np.minimum(position + max_moves, (last - first) / step) + _POSITION_TOLERANCE)

@@ -39,8 +39,7 @@ class FeederOverrides:
     DERs; ``setting`` and ``hold`` the devices. ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
     last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
     ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
-    ``bus_voltage_pu`` and ``shed_fraction`` are the values at which the head power was measured. They and the devices'
-    ``ignores_move_limit`` come from the initial state too.
+    ``bus_voltage_pu`` and ``shed_fraction`` are the values at which the head power was measured.
     """
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
@@ -274,8 +273,7 @@ def _override_conditions(
         return conditions
     setting = override_values(own.device_setting, columns.get("setting"))
     is_optimized = (own.device_setting_min < own.device_setting_max) & (override_values(0, columns.get("hold")) == 0)
-    ignores_move_limit = override_values(0, columns.get("ignores_move_limit")) == 1
-    lowest, highest = compute_device_bounds(circuit, setting, is_optimized, settings, ignores_move_limit)
+    lowest, highest = compute_device_bounds(circuit, setting, is_optimized, settings)
     return replace(conditions, device_setting=setting, device_setting_min=lowest, device_setting_max=highest)
 
 

@@ -4,10 +4,12 @@ from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
+from msgspec import defstruct
 
 from tdopf.client import Client
 from tdopf.cluster.catalog.contributions import MAX_TIMES_PER_FEEDER, MergeRecord, add_contribution
 from tdopf.cluster.catalog.records import Contribution
+from tdopf.cluster.catalog.transitions import count_interruptions, mark_restarted, mark_solving
 from tdopf.cluster.coordinator.cases.exclusion import TIMEOUT_FAILURE, compute_attempt_timeout, select_exclusions
 from tdopf.cluster.inputs.contributions import find_named_feeders
 from tdopf.formats.forecast.reader import compute_forecast_digest
@@ -47,6 +49,14 @@ def test_attempt_is_given_up_only_while_another_would_be_in_time(count, previous
     previous = SimpleNamespace(received_at=0.0, restarted_at=700.0, finished_at=700.0 + previous_seconds)
     case = SimpleNamespace(contribution_count=count, received_at=1000.0, deadline_seconds=90.0)
     assert compute_attempt_timeout(SimpleNamespace(latest=SimpleNamespace(case=previous)), case, now) == expected
+
+
+def test_exclusions_do_not_count_as_interruptions():
+    case = defstruct("Case", ["status", "start_count", "initial_state", "restarted_at"])(None, 0, None, None)
+    for now in (1.0, 2.0, 3.0):
+        case = mark_restarted(mark_solving(case, None), now)
+        assert count_interruptions(case) == 0
+    assert count_interruptions(mark_solving(case, None)) == 1
 
 
 def test_feeder_keeps_a_bounded_count_of_contributions():

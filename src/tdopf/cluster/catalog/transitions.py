@@ -96,6 +96,16 @@ def mark_solving(case: CaseRecord, initial_state: BlobRef | None) -> CaseRecord:
     return replace(case, status=CaseStatus.SOLVING, start_count=case.start_count + 1, initial_state=initial_state)
 
 
+def mark_restarted(case: CaseRecord, now: float | None) -> CaseRecord:
+    """Record that the started ``case`` has a new table. Its earlier starts count as one, which is no interruption."""
+    return replace(case, restarted_at=now, start_count=min(case.start_count, 1))
+
+
+def count_interruptions(case: CaseRecord) -> int:
+    """Return how many starts of the present table of ``case`` have not ended it."""
+    return max(case.start_count - (case.restarted_at is not None), 0)
+
+
 def mark_failed(
     case: CaseRecord, reason: str, now: float, violations: BlobRef | None = None, violation_count: int = 0
 ) -> CaseRecord:

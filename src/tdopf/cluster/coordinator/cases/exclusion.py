@@ -1,6 +1,5 @@
 """Solves a forecast again without the contributions that it fails with, so that none costs the region its interval."""
 
-import asyncio
 import logging
 from collections.abc import Collection
 from contextlib import suppress
@@ -17,13 +16,10 @@ from tdopf.cluster.catalog.contributions import (
 from tdopf.cluster.catalog.errors import CaseEndedError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
-from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.contributions import ContributionTables, find_named_feeders
 from tdopf.cluster.inputs.loader import InputLoader
-from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
-from tdopf.formats.forecast.initial_state import lift_move_limits
 from tdopf.formats.result.files import decode_table
 from tdopf.model.errors import InputError
 
@@ -56,54 +52,16 @@ def select_exclusions(record: MergeRecord, failure: str, causes: Collection[str]
     return replace(updated, failures=(*record.failures, failure))
 
 
-async def _find_causes(blobs: BlobClient, failed: CaseRecord) -> set[str]:
-    causes = find_named_feeders([failed.reason or ""])
-    with suppress(StorageError):
-        if failed.violations:
-            causes |= set(decode_table(await blobs.get(failed.violations))["feeder"].to_pylist())
-    return causes
-
-
-async def _list_contributors(blobs: BlobClient, case: CaseRecord) -> set[str]:
-    if not (case.contribution_count and case.contributions):
-        return set()
-    return {each.feeder for each in (await read_merge_record(blobs, case.contributions)).merged}
-
-
-async def free_contributed_devices(
-    services: Services, leadership: Leadership, inputs: CaseInputs, grid: GridRecord, failed: CaseRecord
-) -> bool:
-    """Lift the move limits of the causes of ``failed`` whose devices an earlier case's contributions have placed.
-
-    Return whether there are such devices; the case then stays pending. A present contribution is excluded first.
-    """
-    blobs, state = services.blobs, None
-    with suppress(StorageError):
-        source = await inputs.find_source_result(grid, failed)
-        if failed.initial_state and source and (earlier := await _list_contributors(blobs, source)):
-            feeders = (earlier - await _list_contributors(blobs, failed)) & await _find_causes(blobs, failed)
-            state = await asyncio.to_thread(lift_move_limits, await blobs.get(failed.initial_state), feeders)
-    if state is None:
-        return False
-    ref = await blobs.put(state)
-
-    def replace_state(current: GridRecord) -> transitions.Change:
-        case = transitions.get_pending_case(current, failed.case_id)
-        return transitions.write_cases(current, [replace(case, initial_state=ref, restarted_at=failed.finished_at)])
-
-    with suppress(CaseEndedError):
-        await services.catalog.store.update_grid(grid.id, replace_state, leadership)
-        logger.warning("solving a case again without move limits", extra={"grid": grid.name, "case": failed.case_id})
-    return True
-
-
 async def exclude_contributions(
     services: Services, leadership: Leadership, inputs: InputLoader, grid: GridId, failed: CaseRecord
 ) -> None:
     """Give the pending case a table with fewer contributions than ``failed``, whose end is not committed."""
     assert failed.contributions and failed.submitted_forecast and failed.reason
     blobs, submitted = services.blobs, failed.submitted_forecast
-    causes, record = await _find_causes(blobs, failed), MergeRecord()
+    causes, record = find_named_feeders([failed.reason]), MergeRecord()
+    with suppress(StorageError):
+        if failed.violations:
+            causes |= set(decode_table(await blobs.get(failed.violations))["feeder"].to_pylist())
     with suppress(BlobNotFoundError):
         record = await read_merge_record(blobs, failed.contributions)
     record, forecast = select_exclusions(record, failed.reason, causes), submitted
@@ -118,7 +76,7 @@ async def exclude_contributions(
 
     def replace_table(current: GridRecord) -> transitions.Change:
         case = merged.apply_to_case(transitions.get_pending_case(current, failed.case_id))
-        return transitions.write_cases(current, [replace(case, restarted_at=failed.finished_at)])
+        return transitions.write_cases(current, [transitions.mark_restarted(case, failed.finished_at)])
 
     with suppress(CaseEndedError):
         await services.catalog.store.update_grid(grid, replace_table, leadership)

@@ -14,7 +14,7 @@ from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_progress
 from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress, Publication
-from tdopf.cluster.coordinator.cases.exclusion import exclude_contributions, free_contributed_devices
+from tdopf.cluster.coordinator.cases.exclusion import exclude_contributions
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
@@ -72,16 +72,12 @@ class ForecastOwner:
     async def end_case(
         self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
     ) -> None:
-        """A case that fails with contributions, or with the device positions that earlier ones left, stays pending."""
+        """A case that fails with contributions stays pending instead, with fewer of them."""
         if self._start:
             await asyncio.wait([self._start[1]])
-        if not warm_state and (ended := end_case(self.case)).status is CaseStatus.FAILED:
-            ended = replace(ended, initial_state=self._start[0] if self._start else None)
-            if await free_contributed_devices(self.services, self.leadership, self.inputs, self.grid, ended):
-                return
-            if self.case.contribution_count:
-                await exclude_contributions(self.services, self.leadership, self.inputs, self.grid.id, ended)
-                return
+        if self.case.contribution_count and (ended := end_case(self.case)).status is CaseStatus.FAILED:
+            await exclude_contributions(self.services, self.leadership, self.inputs, self.grid.id, ended)
+            return
 
         def apply_ending(grid: GridRecord) -> transitions.Change:
             case = transitions.get_pending_case(grid, self.case.case_id)

@@ -150,7 +150,8 @@ class CaseRunner:
         previous = None if must_start_cold(case) else warm_state.plan
         now = CLUSTER_CLOCK.get_time()
         remaining_seconds = min(case.received_at - now, 0.0) + case.deadline_seconds
-        budget = TimeBudget(compute_attempt_timeout(self._grid, case, now) or remaining_seconds, case.start_count)
+        seconds = compute_attempt_timeout(self._grid, case, now) or remaining_seconds
+        budget = TimeBudget(seconds, transitions.count_interruptions(case))
         with closing(executor):
             plan_state = await execute_case(
                 executor, model.index, loaded.forecast, initial_state, identity, previous, budget
