@@ -70,4 +70,4 @@ def test_constraint_curvature_equals_the_second_difference_of_the_residuals(netw
     terms = steps._measure_constraint_curvature(point, direction, length)
     for name, term in zip(("balance", "inequality"), terms, strict=True):
         expected = (getattr(ahead, name) + getattr(behind, name)) / 2 - getattr(point, name)
-        np.testing.assert_allclose(length * term, expected, atol=1e-10)
+        np.testing.assert_allclose(term, expected, atol=1e-10)

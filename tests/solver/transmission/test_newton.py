@@ -133,7 +133,7 @@ def test_non_finite_matrix_raises_convergence_error(point):
 
 def test_step_lengths_stop_at_the_fraction(point):
     iterate, direction = point.iterate, NewtonSystem(point).compute_direction(0.0)
-    moved = take_step(iterate, direction, *compute_step_lengths(iterate, direction, 0.9))
+    moved = take_step(iterate, direction, *compute_step_lengths(point.problem.runner, iterate, direction, 0.9))
     assert (moved.s / iterate.s).min() == pytest.approx(0.1)
     assert (moved.z / iterate.z).min() == pytest.approx(0.1)
 

@@ -16,10 +16,16 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.extending import intrinsic
+from numba.extending import intrinsic, register_jitable
 
 from tdopf.model.arrays import IntegerArray
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, define_indirect_call
+from tdopf.solver.linalg.compilation import (
+    INLINE_OPTIONS,
+    Function,
+    compile_in_place,
+    compile_subroutine,
+    define_indirect_call,
+)
 from tdopf.solver.linalg.primitives import mark_nonnegative
 from tdopf.solver.linalg.static_blocks import emit_pointer
 
@@ -81,7 +87,15 @@ def compile_tasks(function: Callable[..., None]) -> TaskKernel:
     return TaskKernel(compile_in_place(kernel))
 
 
-@compile_inline
+def compile_range(function: Function) -> Function:
+    """Compile a function that returns the range of a loop. Numba inlines it itself, before LLVM optimizes that loop.
+
+    Otherwise LLVM loses the sign of the index, and vectorizes contiguous accesses as gathers, which are much slower.
+    """
+    return register_jitable(**INLINE_OPTIONS, inline="always")(function)
+
+
+@compile_range
 def select_range(task: int, count: int) -> range:
     """Return the part of ``range(count)`` that belongs to ``task``."""
     return range(mark_nonnegative(count * task // TASK_COUNT), count * (task + 1) // TASK_COUNT)

@@ -11,7 +11,7 @@ def may_sides_remove_excesses(replies: FloatArray, bus_index: IntegerArray) -> b
     """Return whether there are excesses, and each is at a bus with a load near a jump."""
     exceeded_buses = bus_index[replies[:, Reply.EXCEEDED_GROUP_COUNT] > 0]
     has_sides = replies[:, [Reply.BAND_PORT_COUNT, Reply.CONFINED_PORT_COUNT]].any(axis=1)
-    return bool(len(exceeded_buses) and np.isin(exceeded_buses, bus_index[has_sides]).all())
+    return bool(len(exceeded_buses) and np.bincount(bus_index, has_sides)[exceeded_buses].all())
 
 
 def choose_largest_side_cost(

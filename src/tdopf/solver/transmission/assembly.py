@@ -1,16 +1,19 @@
 """Kernels that assemble the compact KKT matrix, whose unknowns per bus are (angle, voltage, P price, Q price)."""
 
-from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.solver.linalg.compilation import compile_inline, keep_loop_rolled
 from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative
 from tdopf.solver.linalg.static_blocks import ONE, VECTOR, load_static, store_static
-from tdopf.solver.linalg.tasks import compile_tasks, select_range
+from tdopf.solver.linalg.tasks import compile_range, compile_tasks, select_range
+from tdopf.solver.linalg.vectors import select_whole_runs
 from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 # Dual regularization keeps weight * |grad g|^2 of a branch row below this. Without it, rounding in the rank-one term
 # swamps the rest of the block, and congested cases stall near the optimum.
 CURVATURE_MAX = 1e16
+# It removes the null space of a common shift in an island's angles. It changes the matrix but not the residuals.
+REFERENCE_CURVATURE = 1e6
 
 
 @compile_tasks
@@ -84,18 +87,10 @@ def add_terminal_hessian(
     branch_blocks[branch, 1, 1] += near_far
 
 
-@compile_inline
+@compile_range
 def select_terminal_rows(task: int, terminals: UnsignedArray) -> range:
     """Return the indices in the ascending ``terminals`` that belong to ``task``. One task has all rows of a branch."""
-    rows = select_range(task, len(terminals))
-    return range(_find_branch_start(terminals, rows.start), _find_branch_start(terminals, rows.stop))
-
-
-@compile_inline
-def _find_branch_start(terminals: UnsignedArray, row: int) -> int:
-    while 0 < row < len(terminals) and terminals[row] >> 1 == terminals[row - 1] >> 1:
-        row += 1
-    return mark_nonnegative(row)
+    return select_whole_runs(task, terminals, 1)
 
 
 @compile_tasks
@@ -113,6 +108,41 @@ def sum_network_diagonal(
         diagonal[bus, 1, 1] += 2 * compute_inner_product(complex(y[bus, 0], y[bus, 1]), model.shunt[bus])
         diagonal[bus, 1, 2] += 2 * x[2 * bus + 1] * model.shunt[bus].real
         diagonal[bus, 1, 3] += 2 * x[2 * bus + 1] * model.shunt[bus].imag
+
+
+@compile_tasks
+def sum_curvature(
+    task: int,
+    is_free: BoolArray,
+    is_reference: BoolArray,
+    row_curvature: FloatArray,
+    voltage_curvature: FloatArray,
+    cost_curvatures: tuple[FloatArray, FloatArray, FloatArray],
+    cost_scale: float,
+    proximal_weight: float,
+    result: FloatArray,
+) -> None:
+    """Fill ``result`` with the Hessian's diagonal per variable, without the network's terms and the segments'.
+
+    ``cost_curvatures`` has those of each generator's P, of its Q, and the secondary costs' of all its variables.
+    """
+    (active, reactive, secondary), generator_start = cost_curvatures, 2 * len(is_reference)
+    priced_start = generator_start + len(secondary)
+
+    def get_own_curvature(variable: int) -> float:
+        """That of a fixed variable keeps the block of an out-of-service bus nonsingular."""
+        return float(row_curvature[variable] if is_free[variable] else 1.0)
+
+    for bus in select_range(task, len(is_reference)):
+        # The angles have no proximal term: their residuals would add up in that of the reference bus.
+        result[2 * bus] = get_own_curvature(2 * bus) + (REFERENCE_CURVATURE if is_reference[bus] else 0.0)
+        result[2 * bus + 1] = get_own_curvature(2 * bus + 1) + voltage_curvature[bus] + proximal_weight
+    for generator in select_range(task, len(active)):
+        for axis, primary in enumerate((active[generator], reactive[generator], 0.0)):
+            variable, cost = generator_start + 3 * generator + axis, primary + secondary[3 * generator + axis]
+            result[variable] = get_own_curvature(variable) + cost_scale * cost + proximal_weight
+    for index in select_range(task, len(result) - priced_start):
+        result[priced_start + index] = get_own_curvature(priced_start + index) + proximal_weight
 
 
 @compile_tasks

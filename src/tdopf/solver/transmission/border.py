@@ -16,11 +16,11 @@ from collections.abc import Iterable
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.transmission.block_ldl import BlockLDL
-from tdopf.solver.transmission.condensation import Responses
+from tdopf.solver.transmission.condensation import GeneratorFactors, Responses
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.catalog import Constraints
-from tdopf.solver.transmission.equations import sum_by_index
 from tdopf.solver.transmission.formulation import Formulation
 
 _SLOT_COUNT = 4
@@ -50,7 +50,7 @@ class Border:
         coupled = np.vstack([each.list_coupled_generators() for each in constraints.families])
         coupled = coupled[np.isin(coupled, coupled[self.is_proxied[coupled].any(axis=1)]).all(axis=1)]
         self.is_proxied[coupled] = True
-        generators = np.flatnonzero(self.is_proxied)
+        self.generators = generators = np.flatnonzero(self.is_proxied)
         self._proxied = (2 * bus_count + 3 * generators[:, None] + np.arange(2)).ravel()
         steps = (_SLOT_COUNT * (vertex_count + np.arange(len(generators)))[:, None] + np.arange(2)).ravel()
         unknown_of_variable[self._proxied], self._force_unknown = steps, steps + 2
@@ -59,14 +59,18 @@ class Border:
         self.negative_count = sum(map(len, self._term_unknowns)) + len(steps)
 
         terms = np.concatenate([own[each.entry_term] for own, each in zip(self._term_unknowns, patterns, strict=True)])
-        injected, price, self._injection = _list_injections(model, self.is_proxied)
+        injected, price, injection = _list_injections(model, self.is_proxied)
         first = np.concatenate([terms, price, self._force_unknown])
         second = unknown_of_variable[np.concatenate([variables, injected, self._proxied])]
         pairs = np.vstack([np.column_stack([first, second]), unknown_of_variable[2 * bus_count + 3 * coupled]])
         pairs = np.sort(pairs // _SLOT_COUNT, axis=1)
         self._edge_keys = np.unique((pairs[:, 0] * self.vertex_count + pairs[:, 1])[pairs[:, 0] != pairs[:, 1]])
         self.edges = np.column_stack(np.divmod(self._edge_keys, self.vertex_count)).astype(np.uint32)
-        self._targets, self._is_free = self._locate_entries(first, second), model.is_free[variables]
+        # A fixed variable's entries have no target.
+        targets = self._locate_entries(first, second)
+        targets[: len(variables)][~model.is_free[variables]] = -1
+        *self._targets, self._proxy_targets = np.split(targets, np.cumsum([len(each.entry_term) for each in patterns]))
+        self._proxy_values = np.append(-injection, np.full(len(self._proxied), -1.0))
 
     def fill_matrix(
         self,
@@ -75,21 +79,26 @@ class Border:
         z: FloatArray,
         weight: FloatArray,
         curvature: FloatArray,
+        generators: GeneratorFactors,
         responses: Iterable[Responses],
     ) -> None:
         """Fill the last vertices and edges of ``solver``. ``z`` and ``weight`` have an entry per row."""
-        diagonal, gradients = np.ones(_SLOT_COUNT * self.vertex_count), []
-        for unknowns, (family, rows) in zip(
-            self._term_unknowns, constraints.list_families(BorderedFamily), strict=True
-        ):
-            scale = np.append(np.ones(len(family)), np.sqrt(family.compute_curvature_weights(z[rows])))
-            gradients.append(family.gradient * scale[family.pattern.entry_term])
-            diagonal[unknowns] = -1.0
+        own, edges = (
+            solver.diagonal[self._bus_count :],
+            solver.off_diagonal[len(solver.off_diagonal) - len(self.edges) :],
+        )
+        blocks, diagonal = (own.reshape(-1), edges.reshape(-1)), np.ones(_SLOT_COUNT * self.vertex_count)
+        own[:] = edges[:] = 0.0
+        families = zip(self._term_unknowns, self._targets, constraints.list_families(BorderedFamily), strict=True)
+        for unknowns, targets, (family, rows) in families:
+            gradient = family.gradient
+            if len(unknowns) > len(family):
+                scale = np.append(np.ones(len(family)), np.sqrt(family.compute_curvature_weights(z[rows])))
+                gradient, diagonal[unknowns] = gradient * scale[family.pattern.entry_term], -1.0
+            _add_entries(targets, gradient, *blocks)
             diagonal[unknowns[: len(family)]] = -1 / weight[rows]
         diagonal[self._kept_unknown] = curvature[self._kept]
-        diagonal[self._force_unknown] = diagonal[self._force_unknown - 2] = 0.0
-        targets = [self._targets]
-        values = [np.concatenate(gradients) * self._is_free, -self._injection, np.full(len(self._proxied), -1.0)]
+        _add_entries(self._proxy_targets, self._proxy_values, *blocks)
         for each in responses:
             # Both triangles of the compliances are listed, and each entry is added to both.
             for variables, offset, value in (
@@ -98,15 +107,9 @@ class Border:
             ):
                 first, second = unknowns = self._unknown_of_variable[variables]
                 is_used = (unknowns >= 0).all(axis=0)
-                targets.append(self._locate_entries(first[is_used] + 2, second[is_used] + offset))
-                values.append(value[is_used])
-        own_count = self.vertex_count - self._bus_count
-        length = _SLOT_COUNT**2 * (own_count + len(self.edges))
-        blocks = sum_by_index(np.concatenate(targets), np.concatenate(values), length).reshape(-1, 4, 4)
-        solver.off_diagonal[len(solver.off_diagonal) - len(self.edges) :] = blocks[own_count:]
-        own, slots = solver.diagonal[self._bus_count :], np.arange(_SLOT_COUNT)
-        np.add(blocks[:own_count], blocks[:own_count].mT, out=own)
-        own[:, slots, slots] += diagonal.reshape(-1, _SLOT_COUNT)[self._bus_count :]
+                targets = self._locate_entries(first[is_used] + 2, second[is_used] + offset)
+                _add_entries(targets, value[is_used], *blocks)
+        _complete_own_blocks(diagonal[_SLOT_COUNT * self._bus_count :], generators, self.generators, own)
 
     def fill_right_hand_side(
         self,
@@ -126,11 +129,9 @@ class Border:
         ):
             result[unknowns[: len(family)]] = dz_offset[rows] / weight[rows]
 
-    def add_forces(self, gradient: FloatArray, solution: FloatArray) -> FloatArray:
-        """Return ``gradient`` with the forces on the proxied generators."""
-        gradient = gradient.copy()
+    def add_forces(self, solution: FloatArray, gradient: FloatArray) -> None:
+        """Add the forces on the proxied generators to ``gradient``."""
         gradient[self._proxied] += solution.reshape(-1)[self._force_unknown]
-        return gradient
 
     def expand_variables(self, solution: FloatArray, dx: FloatArray) -> None:
         dx[self._kept] = solution.reshape(-1)[self._kept_unknown]
@@ -147,6 +148,41 @@ class Border:
         edge = self.vertex_count + np.searchsorted(self._edge_keys, row * self.vertex_count + column)
         block = np.where(row == column, row, edge) - self._bus_count
         return (_SLOT_COUNT * block + row_slot) * _SLOT_COUNT + column_slot
+
+
+@compile_in_place
+def _add_entries(targets: IntegerArray, values: FloatArray, own: FloatArray, edges: FloatArray) -> None:
+    """``targets`` are those of ``Border._locate_entries``, or negative."""
+    for entry, target in enumerate(targets):
+        if target >= len(own):
+            edges[target - len(own)] += values[entry]
+        elif target >= 0:
+            own[target] += values[entry]
+
+
+@compile_in_place
+def _complete_own_blocks(
+    diagonal: FloatArray, factors: GeneratorFactors, generators: IntegerArray, own: FloatArray
+) -> None:
+    """Add to each block its transpose, and then ``diagonal``. The last blocks get the compliances of ``generators``."""
+    proxy_start = len(own) - len(generators)
+    for vertex in range(len(own)):
+        for row in range(_SLOT_COUNT):
+            for column in range(row, _SLOT_COUNT):
+                own[vertex, row, column] = own[vertex, column, row] = (
+                    own[vertex, row, column] + own[vertex, column, row]
+                )
+            if vertex < proxy_start:
+                own[vertex, row, row] += diagonal[_SLOT_COUNT * vertex + row]
+    for index, generator in enumerate(generators):
+        block, compliance, response = (
+            own[proxy_start + index],
+            factors.compliance[generator],
+            factors.q_response[generator],
+        )
+        block[2, 2] -= compliance[0]
+        block[2, 3] = block[3, 2] = block[2, 3] - compliance[0] * response
+        block[3, 3] -= compliance[0] * response**2 + compliance[1]
 
 
 def list_border_patterns(constraints: Constraints) -> list[BorderPattern]:

@@ -52,16 +52,6 @@ def expand_modes(compliance: FloatArray, variable: IntegerArray, step: FloatArra
     return Responses(moved.ravel(), forced.ravel(), products.ravel())
 
 
-def list_generator_responses(model: Formulation, factors: GeneratorFactors) -> list[Responses]:
-    """Return the responses that ``expand_solution`` gives the proxied generators."""
-    rows = np.flatnonzero(factors.is_proxied)
-    variable, ones = 2 * len(model.load) + 3 * rows[:, None] + np.arange(2), np.ones((len(rows), 1))
-    return [
-        expand_modes(factors.compliance[rows, 0], variable, np.column_stack([ones, factors.q_response[rows]])),
-        expand_modes(factors.compliance[rows, 1], variable[:, 1:], ones),
-    ]
-
-
 @compile_kernel
 def factor_generators(
     model: Formulation, curvature: FloatArray, segments: Segments, weight: FloatArray, is_proxied: BoolArray
@@ -174,8 +164,7 @@ def expand_solution(
         dx[2 * bus + 1] = solution[bus, 1] * model.is_free[2 * bus + 1]
         set_complex(dy, 2 * bus, get_complex(solution, 4 * bus + 2))
     for generator in select_range(task, len(model.generator_bus)):
-        p_gradient, q_gradient = _reduce_gradient(factors, gradient, dy.size, generator)
-        bus, start, response = model.generator_bus[generator], dy.size + 3 * generator, factors.q_response[generator]
+        bus, response = model.generator_bus[generator], factors.q_response[generator]
         price_step = solution[bus, 2] + (response + model.q_per_p[generator]) * solution[bus, 3]
         line = np.searchsorted(model.dc_generator, generator)
         if line < len(model.dc_generator) and model.dc_generator[line] == generator:
@@ -183,10 +172,34 @@ def expand_solution(
         q_price_step = solution[bus, 3]
         if factors.is_proxied[generator]:
             price_step = q_price_step = 0.0
-        dx[start] = factors.compliance[generator, 0] * (price_step - p_gradient)
-        dx[start + 1] = factors.compliance[generator, 1] * (q_price_step - q_gradient) + response * dx[start]
-        cost_step = factors.mean_slope[generator, 0] * dx[start] + factors.mean_slope[generator, 1] * dx[start + 1]
-        dx[start + 2] = cost_step - factors.compliance[generator, 2] * gradient[start + 2]
+        _expand_generator(factors, gradient, dy.size, generator, price_step, q_price_step, dx)
+
+
+@compile_in_place
+def expand_proxied_steps(
+    model: Formulation, factors: GeneratorFactors, generators: IntegerArray, gradient: FloatArray, dx: FloatArray
+) -> None:
+    """Fill the entries of ``dx`` of the proxied ``generators``, which do not respond to the prices."""
+    for generator in generators:
+        _expand_generator(factors, gradient, 2 * len(model.load), generator, 0.0, 0.0, dx)
+
+
+@compile_inline
+def _expand_generator(
+    factors: GeneratorFactors,
+    gradient: FloatArray,
+    generator_start: int,
+    generator: int,
+    price_step: float,
+    q_price_step: float,
+    dx: FloatArray,
+) -> None:
+    p_gradient, q_gradient = _reduce_gradient(factors, gradient, generator_start, generator)
+    start, response = generator_start + 3 * generator, factors.q_response[generator]
+    dx[start] = factors.compliance[generator, 0] * (price_step - p_gradient)
+    dx[start + 1] = factors.compliance[generator, 1] * (q_price_step - q_gradient) + response * dx[start]
+    cost_step = factors.mean_slope[generator, 0] * dx[start] + factors.mean_slope[generator, 1] * dx[start + 1]
+    dx[start + 2] = cost_step - factors.compliance[generator, 2] * gradient[start + 2]
 
 
 @compile_inline

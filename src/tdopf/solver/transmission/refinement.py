@@ -35,5 +35,5 @@ def refine_direction(system: NewtonSystem, direction: MasterIterate, tolerated_r
     if not np.isfinite(solution).all():  # The matrix is singular if no variable can relieve an active limit.
         return direction
     correction = system.compute_limit_response(scale * solution)
-    length = compute_step_lengths(iterate, correction, FRACTION_TO_BOUNDARY)[1]
+    length = compute_step_lengths(system.point.problem.runner, iterate, correction, FRACTION_TO_BOUNDARY)[1]
     return direction.add_multiple(length, correction)

@@ -7,6 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.linalg.primitives import clear_range
 from tdopf.solver.transmission.assembly import CURVATURE_MAX
 from tdopf.solver.transmission.constraints.family import ConstraintFamily, NetworkState
 from tdopf.solver.transmission.equations import sum_by_index
@@ -46,15 +48,37 @@ class BorderedFamily(ConstraintFamily):
         return np.empty(0)
 
     def subtract_gradient(self, state: NetworkState, weights: FloatArray, result: FloatArray) -> None:
-        pattern = self.pattern
-        weights = np.append(weights, np.zeros(len(pattern.term_vertex) - len(self)))
-        result -= sum_by_index(pattern.entry_variable, weights[pattern.entry_term] * self.gradient, len(result))
+        _subtract_gradient(*self._list_entries(), weights, result)
 
     def multiply_jacobian(self, state: NetworkState, dx: FloatArray, result: FloatArray) -> None:
-        result[:] = self._sum_by_row(self.gradient * dx[self.pattern.entry_variable])
+        _multiply_jacobian(*self._list_entries(), dx, result)
 
     def fill_regularization(self, largest: float, result: FloatArray) -> None:
         result[:] = np.minimum(self._sum_by_row(self.gradient**2) / CURVATURE_MAX, largest)
 
+    def _list_entries(self) -> tuple[IntegerArray, IntegerArray, FloatArray]:
+        """Return the terms, variables and values, with the same types in every family."""
+        pattern = self.pattern
+        return np.asarray(pattern.entry_term, np.int64), np.asarray(pattern.entry_variable, np.int64), self.gradient
+
     def _sum_by_row(self, values: FloatArray) -> FloatArray:
         return sum_by_index(self.pattern.entry_term, values, len(self.pattern.term_vertex))[: len(self)]
+
+
+@compile_in_place
+def _subtract_gradient(
+    terms: IntegerArray, variables: IntegerArray, gradient: FloatArray, weights: FloatArray, result: FloatArray
+) -> None:
+    for entry, term in enumerate(terms):
+        if term < len(weights):
+            result[variables[entry]] -= weights[term] * gradient[entry]
+
+
+@compile_in_place
+def _multiply_jacobian(
+    terms: IntegerArray, variables: IntegerArray, gradient: FloatArray, dx: FloatArray, result: FloatArray
+) -> None:
+    clear_range(result, 0, len(result))
+    for entry, term in enumerate(terms):
+        if term < len(result):
+            result[term] += gradient[entry] * dx[variables[entry]]

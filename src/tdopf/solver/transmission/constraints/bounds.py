@@ -7,8 +7,8 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.transmission import TransmissionNetwork
-from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.linalg.tasks import compile_tasks, select_range
+from tdopf.solver.linalg.vectors import select_whole_runs
 from tdopf.solver.transmission.constraints.family import (
     ConstraintFamily,
     HessianTerms,
@@ -24,7 +24,7 @@ from tdopf.solver.transmission.formulation import Formulation, UnsignedArray, in
 class Bounds(ConstraintFamily):
     key_block = 0
 
-    variable: UnsignedArray
+    variable: UnsignedArray  # Ascending.
     sign: FloatArray
     limit: FloatArray
 
@@ -39,13 +39,13 @@ class Bounds(ConstraintFamily):
         return self
 
     def subtract_gradient(self, state: NetworkState, weights: FloatArray, result: FloatArray) -> None:
-        _subtract_gradient(self.variable, self.sign, weights, result)
+        state.runner.run_tasks(_subtract_gradient, self.variable, self.sign, weights, result)
 
     def multiply_jacobian(self, state: NetworkState, dx: FloatArray, result: FloatArray) -> None:
         state.runner.run_tasks(_evaluate_rows, self.variable, self.sign, self.limit, 0.0, dx, result)
 
     def add_hessian_terms(self, state: NetworkState, z: FloatArray, weight: FloatArray, terms: HessianTerms) -> None:
-        terms.diagonal[:] += sum_by_index(self.variable, weight, len(state.x))
+        state.runner.run_tasks(_add_weights, self.variable, weight, terms.diagonal)
 
     def compute_row_ranges(self, model: Formulation) -> FloatArray:
         is_voltage = self.variable < 2 * len(model.load)
@@ -79,7 +79,15 @@ def _evaluate_rows(
         values[row] = sign[row] * (x[variable[row]] - limit_weight * limit[row])
 
 
-@compile_in_place
-def _subtract_gradient(variable: UnsignedArray, sign: FloatArray, weights: FloatArray, result: FloatArray) -> None:
-    for row in range(len(variable)):
+@compile_tasks
+def _subtract_gradient(
+    task: int, variable: UnsignedArray, sign: FloatArray, weights: FloatArray, result: FloatArray
+) -> None:
+    for row in select_whole_runs(task, variable, 0):
         result[variable[row]] -= sign[row] * weights[row]
+
+
+@compile_tasks
+def _add_weights(task: int, variable: UnsignedArray, weight: FloatArray, diagonal: FloatArray) -> None:
+    for row in select_whole_runs(task, variable, 0):
+        diagonal[variable[row]] += weight[row]

@@ -45,7 +45,7 @@ class Constraints:
 
     def list_families(self, kind: Callable[..., Family]) -> list[tuple[Family, slice]]:
         """``kind`` is a class, which may be abstract."""
-        return [(cast(Family, family), rows) for family, rows in self if isinstance(family, cast(type, kind))]
+        return [(cast(Family, family), rows) for family, rows in self if kind in type(family).__mro__]
 
     def mark_soft_rows(self) -> BoolArray:
         return np.repeat([isinstance(each, SoftFamily) for each in self.families], list(map(len, self.families)))

@@ -69,6 +69,7 @@ class Elimination(ABC):
     """A family's terms in the condensed system, beyond those of independent generators in ``condensation.py``."""
 
     convexified_count = 0  # The generators' negative eigenvalues that these terms remove.
+    moves_generators = False  # It has ``list_responses``.
 
     @abstractmethod
     def add_matrix_terms(self, diagonal: FloatArray, edge_blocks: FloatArray) -> None:

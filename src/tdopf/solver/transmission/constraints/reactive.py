@@ -122,6 +122,8 @@ def build_reactive_limits(
 class _VoltageResponses(Elimination):
     """The terms of ``dQ / dV``."""
 
+    moves_generators = True
+
     def __init__(
         self, limits: ReactiveLimits, model: Formulation, factors: GeneratorFactors, weight: FloatArray
     ) -> None:

@@ -100,6 +100,8 @@ def build_unit_ranges(units: list[Unit]) -> UnitRanges:
 
 
 class _Transfers(Elimination):
+    moves_generators = True
+
     def __init__(self, units: UnitRanges, model: Formulation, factors: GeneratorFactors, weight: FloatArray) -> None:
         """Divide the machines' compliances in ``factors`` by ``d``."""
         compliance, unit, machines = factors.compliance[:, 0], units.pairs[:, 0], units.pairs[:, 1:]
