@@ -245,11 +245,9 @@ def test_battery_follows_its_plan_if_the_first_offset_exceeds_the_interval(tmp_p
     [
         ("-40 -800 0 0 20 800 40 1600", 0),
         ("-40 -800 0 0 20 500 40 1000", 40),
-        pytest.param(
-            "-40 -800 0 0 20 500 40 1300",
-            20,
-            marks=pytest.mark.xfail(strict=True, reason="a plan takes only a battery's slopes at 0 MW"),
-        ),
+        ("-40 -800 0 0 20 500 40 1300", 20),
+        ("-40 -1000 -20 -700 0 0 40 1600", -20),
+        ("-40 -900 -20 -700 20 700 40 1600", -20),
     ],
 )
 def test_piecewise_cost_of_a_transmission_battery_gives_its_offers(tmp_path, points, expected_mw):
@@ -259,6 +257,7 @@ def test_piecewise_cost_of_a_transmission_battery_gives_its_offers(tmp_path, poi
     grid = read_two_bus_grid(tmp_path, f"mpc.gen(3, 9) = 40; mpc.gen(3, 10) = -40; {costs}", tables)
     files = solve_rows(grid, f"{HEADER}5,bus.2,150")
     assert read_column(files, "generators", "p_mw")[2] == pytest.approx(expected_mw, abs=0.1)
+    assert read_plan(files, "gen.3")[-1] == pytest.approx(expected_mw, abs=0.1)
 
 
 def test_large_plan_is_screened_between_forecasts(tmp_path, monkeypatch):

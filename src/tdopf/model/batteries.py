@@ -4,14 +4,54 @@ See docs/reference/batteries.md.
 """
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.transmission import GeneratorBatteries, Generators, TransmissionNetwork
 
 OFFER_COLUMNS = ("charge_cost_per_mwh", "discharge_cost_per_mwh")
+
+
+class Segments(NamedTuple):
+    """Segments of piecewise-linear costs, in any order."""
+
+    generator: IntegerArray
+    slope: FloatArray
+    intercept: FloatArray
+
+
+def replace_segments(generators: Generators, rows: IntegerArray, *added: Segments) -> Generators:
+    """Return ``generators`` without the segments of ``rows``, and with ``added``."""
+    own = Segments(generators.segment_generator.astype(np.int64), generators.segment_slope, generators.segment_intercept)
+    is_kept = ~np.isin(own.generator, rows)
+    owner, slope, intercept = map(np.concatenate, zip((column[is_kept] for column in own), *added, strict=True))
+    order = np.argsort(owner, kind="stable")
+    return replace(
+        generators,
+        segment_generator=owner[order].astype(np.int32),
+        segment_slope=slope[order],
+        segment_intercept=intercept[order],
+    )
+
+
+def split_costs_at_zero(generators: Generators, rows: IntegerArray) -> tuple[FloatArray, Segments]:
+    """Return the slopes [(below, above), row] of the piecewise-linear costs of ``rows`` at 0 MW, or NaN without one.
+
+    Also return their *outer* segments, less the cost and the slope at 0 MW. Those below 0 MW have a negative slope.
+    """
+    owner, slope, intercept = generators.segment_generator, generators.segment_slope, generators.segment_intercept
+    cost, below, above = np.full((3, len(generators.bus_index)), np.nan)
+    np.fmax.at(cost, owner, intercept)
+    is_active = np.isclose(intercept, cost[owner], rtol=1e-9, atol=1e-6)
+    np.fmin.at(below, owner[is_active], slope[is_active])
+    np.fmax.at(above, owner[is_active], slope[is_active])
+    slope = slope - slope.clip(below[owner], above[owner])
+    is_outer = np.isin(owner, rows) & (slope != 0)
+    outer = Segments(owner[is_outer].astype(np.int64), slope[is_outer], (intercept - cost[owner])[is_outer])
+    return np.array([below[rows], above[rows]]), outer
 
 
 def complete_offers(default: FloatArray, charge: FloatArray, discharge: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -22,25 +62,25 @@ def complete_offers(default: FloatArray, charge: FloatArray, discharge: FloatArr
     )
 
 
-def set_battery_offers(generators: Generators, batteries: GeneratorBatteries) -> Generators:
-    """Replace the linear part of the cost of each battery that has a charge or a discharge offer."""
+def set_battery_offers(
+    generators: Generators, batteries: GeneratorBatteries, *, keeps_outer_segments: bool = False
+) -> Generators:
+    """Replace the linear part of the cost of each battery that has a charge or a discharge offer.
+
+    With ``keeps_outer_segments``, a piecewise-linear cost rises from the offers as it did from its slopes at 0 MW.
+    """
     stated = np.array([batteries.charge_cost_per_mwh, batteries.discharge_cost_per_mwh])
     if not (has_offer := ~np.isnan(stated).all(axis=0)).any():
         return generators
-    rows, polynomial = batteries.generator_index[has_offer], generators.cost_polynomial.copy()
-    slopes = np.column_stack(complete_offers(polynomial[rows, 1], *stated[:, has_offer]))
-    has_kink = slopes[:, 0] < slopes[:, 1]
-    polynomial[rows, 1] = np.where(has_kink, 0.0, slopes[:, 0])
-    is_kept = ~np.isin(generators.segment_generator, rows)
-    owner = np.append(generators.segment_generator[is_kept], rows[has_kink].repeat(2))
-    order = np.argsort(owner, kind="stable")
-    return replace(
-        generators,
-        cost_polynomial=polynomial,
-        segment_generator=owner[order],
-        segment_slope=np.append(generators.segment_slope[is_kept], slopes[has_kink])[order],
-        segment_intercept=np.append(generators.segment_intercept[is_kept], np.zeros(2 * has_kink.sum()))[order],
-    )
+    rows, polynomial = batteries.generator_index[has_offer].astype(np.int64), generators.cost_polynomial.copy()
+    slopes = np.zeros((len(polynomial), 2))
+    slopes[rows] = np.column_stack(complete_offers(polynomial[rows, 1], *stated[:, has_offer]))
+    outer = split_costs_at_zero(generators, rows if keeps_outer_segments else rows[:0])[1]
+    outer = outer._replace(slope=outer.slope + slopes[outer.generator, (outer.slope > 0).astype(int)])
+    has_kink = (slopes[rows, 0] < slopes[rows, 1]) | np.isin(rows, outer.generator)
+    polynomial[rows, 1] = np.where(has_kink, 0.0, slopes[rows, 0])
+    inner = Segments(rows[has_kink].repeat(2), slopes[rows[has_kink]].ravel(), np.zeros(2 * has_kink.sum()))
+    return replace_segments(replace(generators, cost_polynomial=polynomial), rows, inner, outer)
 
 
 def advance_battery_energy(

@@ -58,7 +58,7 @@ class PlanTerms:
         if (batteries := network.batteries) is not None:
             rows = batteries.generator_index
             offers = replace(batteries, charge_cost_per_mwh=charge[rows], discharge_cost_per_mwh=discharge[rows])
-            generators = set_battery_offers(generators, offers)
+            generators = set_battery_offers(generators, offers, keeps_outer_segments=True)
         return replace(network, generators=generators)
 
 

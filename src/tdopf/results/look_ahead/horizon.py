@@ -6,12 +6,12 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, IntegerArray
-from tdopf.model.batteries import OFFER_COLUMNS, get_stored_energy
+from tdopf.model.batteries import OFFER_COLUMNS, get_stored_energy, split_costs_at_zero
 from tdopf.model.forecast import Forecast, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.plan import Batteries, DerGroups, FeederCalibration, FeederTotals, Horizon
 from tdopf.model.result_tables import DERS
-from tdopf.model.transmission import Generators, TransmissionNetwork, find_bus_indices
+from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.results.look_ahead.reduction import BATTERY_GROUP, ReducedFeeder, add_energy_value
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import MasterResult
@@ -131,7 +131,7 @@ def _list_generator_batteries(header: GridHeader, networks: Sequence[Transmissio
 
     final_value = override_values(header.transmission.generators.cost_polynomial[rows, 1], intervals[-1].cost_per_mwh)
     offers = np.array(list(map(stack_field, OFFER_COLUMNS)))
-    slopes = np.stack([_find_slopes_at_zero(each)[:, rows] for each in generators], axis=1)
+    slopes = np.stack([split_costs_at_zero(each, rows.astype(np.int64))[0] for each in generators], axis=1)
     offers = np.where(np.isnan(offers).all(axis=0), slopes, offers)
     efficiencies = first.charge_efficiency, first.discharge_efficiency
     return {
@@ -146,17 +146,6 @@ def _list_generator_batteries(header: GridHeader, networks: Sequence[Transmissio
         **add_energy_value(list(offers), final_value, *efficiencies),
         "cost_per_mw2h": np.array([each.cost_polynomial[rows, 2] for each in generators]),
     }
-
-
-def _find_slopes_at_zero(generators: Generators) -> FloatArray:
-    """Return the $/MWh [(below, above), generator] of each piecewise-linear cost at 0 MW, and NaN without one."""
-    owner, intercept = generators.segment_generator, generators.segment_intercept
-    cost, below, above = np.full((3, len(generators.bus_index)), np.nan)
-    np.fmax.at(cost, owner, intercept)
-    is_active = np.isclose(intercept, cost[owner], rtol=1e-9, atol=1e-6)
-    np.fmin.at(below, owner[is_active], generators.segment_slope[is_active])
-    np.fmax.at(above, owner[is_active], generators.segment_slope[is_active])
-    return np.array([below, above])
 
 
 def _list_owners(counts: list[int]) -> IntegerArray:

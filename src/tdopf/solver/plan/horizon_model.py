@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.batteries import Segments, replace_segments, split_costs_at_zero
 from tdopf.model.control_costs import ControlCosts
 from tdopf.model.plan import Batteries, Horizon
 from tdopf.model.secondary_costs import DER_MARGINAL_COSTS
@@ -188,7 +189,17 @@ class HorizonModel:
         if (reserves := network.reserves) and reserves.shortfall_price_per_mwh is None:
             reserves = replace(reserves, shortfall_price_per_mwh=self.shortage.lost_load_price_per_mwh)
         buses = feeders.attach_feeders(interval)
-        return append_generators(replace(network, buses=buses, generators=table, reserves=reserves), added, costs)
+        island = append_generators(replace(network, buses=buses, generators=table, reserves=reserves), added, costs)
+        return replace(island, generators=self._divide_segments(island.generators))
+
+    def _divide_segments(self, table: Generators) -> Generators:
+        """Give each member of a transmission battery the outer segments of its side. Its offer has the slope at 0 MW."""
+        discharging, charging = self.battery_rows[:, self._own_batteries]
+        outer, charging_row = split_costs_at_zero(table, discharging)[1], np.zeros(self.own_count, np.int64)
+        charging_row[discharging] = charging
+        outer = outer._replace(generator=np.where(outer.slope > 0, outer.generator, charging_row[outer.generator]))
+        owners = np.unique(outer.generator)
+        return replace_segments(table, discharging, Segments(owners, *np.zeros((2, len(owners)))), outer)
 
     def _build_active_terms(self, interval: int) -> tuple[FloatArray, FloatArray, ControlCosts]:
         """Return the range and the cost polynomial of each row of an island, and the added rows' secondary costs."""
@@ -235,13 +246,4 @@ def _replace_offers(table: Generators, rows: IntegerArray, range_mw: FloatArray,
         return table
     p_range, costs = np.array([table.p_min_mw, table.p_max_mw]), table.cost_polynomial.copy()
     p_range[:, rows], costs[rows, 1:3], costs[rows, 3:] = range_mw, polynomial[:, 1:], 0.0
-    is_kept = ~np.isin(table.segment_generator, rows)
-    return replace(
-        table,
-        p_min_mw=p_range[0],
-        p_max_mw=p_range[1],
-        cost_polynomial=costs,
-        segment_generator=table.segment_generator[is_kept],
-        segment_slope=table.segment_slope[is_kept],
-        segment_intercept=table.segment_intercept[is_kept],
-    )
+    return replace(table, p_min_mw=p_range[0], p_max_mw=p_range[1], cost_polynomial=costs)
