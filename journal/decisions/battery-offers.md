@@ -32,7 +32,9 @@ overflowed single precision: spreads of 0.001 and less ended as `did not converg
 The master already has piecewise-linear costs, so two offers are two segments. The energy narrows the range last, after the ramp limits, since only then are the
 carried energy and the interval's length known, and since an empty battery cannot ramp down slowly.
 
-An award's exact limit couples it with P. The chosen limit assumes the highest output instead, which needs no row, and gives away at most a sixth
-of the rating at the default durations. It also ignores that a charging battery could stop charging.
+An award's exact limit couples it with P. The first limit assumed the highest output instead, which needed no row, but cut 18 MW to 11.3 MW and made
+a feasible requirement `infeasible`. The limit is now a linear row in the vertex of the award's headroom row. It ignores that a charging battery could stop charging.
+
+A plan's terms first replaced a piecewise-linear cost by its slopes at 0 MW. The outer segments now keep their distance from those slopes, in the plan and in the binding case.
 
 A feeder's battery holds no reserve: its award would be a fourth boundary value of every feeder, and nothing would show that the feeder can carry it.

@@ -159,6 +159,10 @@ def _add_reserves(program, network):
     total_mw, rows = network.base_mva * program.variables["p"] + reserve_mw, np.flatnonzero(is_offered)
     capacity_mw = generators.p_max_mw if reserves.capacity_mw is None else reserves.capacity_mw
     program.add_constraints(total_mw[rows], lower=-np.inf, upper=capacity_mw[rows])
+    if reserves.output_weight is not None:
+        rows = np.flatnonzero(is_offered & (reserves.output_weight > 0))
+        drawn_mw = scale_rows(network.base_mva * reserves.output_weight, program.variables["p"]) + reserve_mw
+        program.add_constraints(drawn_mw[rows], lower=-np.inf, upper=reserves.sustained_mw[rows])
     for unit in generators.unit_ranges or ():
         ones = sparse.csr_array(np.ones((1, len(unit.generator_index))))
         program.add_constraints(ones @ total_mw[unit.generator_index], lower=-np.inf, upper=unit.p_max_mw)

@@ -10,7 +10,6 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver
 from tdopf.local.verify import verify_result
 from tdopf.model.errors import InputError
-from tdopf.solver.interface import InfeasibleError
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
 
 approx = partial(pytest.approx, abs=2e-3)
@@ -59,18 +58,28 @@ def test_energy_is_carried_until_the_floor_is_reached(tmp_path, has_ramps):
     assert read_column(files, "batteries", "stored_kwh") == [pytest.approx(1000, abs=0.1)]
 
 
-@pytest.mark.parametrize(("stored_kwh", "expected_mw"), [(50000, 30), (11000, 11.333), (1000, 0)])
+@pytest.mark.parametrize(("stored_kwh", "expected_mw"), [(50000, 30), (11000, 18), (1000, 0)])
 def test_award_is_limited_to_the_energy(tmp_path, stored_kwh, expected_mw):
     reserves = "mpc.reserves.zones = [0 1 1]; mpc.reserves.req = 30; mpc.reserves.cost = [5; 1];"
     files = solve_rows(read_two_bus_grid(tmp_path, FIELDS + reserves, TABLES), f"{OFFERS}gen.3,0,99,{stored_kwh},,")
     assert read_column(files, "reserves", "reserve_mw") == approx([0, 30 - expected_mw, expected_mw])
 
 
-@pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="an award assumes an interval at the highest output")
 def test_idle_battery_holds_all_of_its_energy_as_reserve(tmp_path):
     reserves = "mpc.reserves.zones = [0 0 1]; mpc.reserves.req = 17; mpc.reserves.cost = 1;"
     files = solve_rows(read_two_bus_grid(tmp_path, FIELDS + reserves, TABLES), f"{OFFERS}gen.3,0,99,11000,,")
     assert read_column(files, "reserves", "reserve_mw")[2] == approx(17)
+
+
+@pytest.mark.parametrize(("requirement_mw", "expected_mw", "expected_price"), [(11, 29, 31), (15, 18, 181)])
+def test_battery_discharges_only_the_energy_that_its_award_leaves(
+    tmp_path, requirement_mw, expected_mw, expected_price
+):
+    """Its 9 MWh last for 18 MW over 30 minutes. Each MW of output saves 30 $/h, and takes 1/6 MW of that."""
+    reserves = f"mpc.reserves.zones = [0 0 1]; mpc.reserves.req = {requirement_mw}; mpc.reserves.cost = 1;"
+    files = solve_rows(read_two_bus_grid(tmp_path, FIELDS + reserves, TABLES), f"{OFFERS}gen.3,0,0,11000,,")
+    assert read_column(files, "generators", "p_mw")[2] == approx(expected_mw)
+    assert read_column(files, "reserve_zones", "price_per_mwh") == [approx(expected_price)]
 
 
 def test_release_check_refuses_other_energy(tmp_path):

@@ -230,6 +230,12 @@ def add_reserves(network, requirement_mw=(250.0, 90.0), **fields):
     return replace(network, reserves=replace(reserves, **fields))
 
 
+def add_battery_reserves(network):
+    """The energy of the two generators with the cheapest reserve limits their awards."""
+    limits = {"output_weight": np.array([0.2, 0.5, 0, 0, 0]), "sustained_mw": np.array([60.0, 70, 0, 0, 0])}
+    return add_reserves(network, (150.0, 40.0), **limits)
+
+
 def add_interfaces(network, flow_min_mw=(-np.inf, -20.0, -500.0), flow_max_mw=(45.0, 300.0, np.inf)):
     """Add three parallel branches of which one is reversed, a cut with a transformer, and one more of those three."""
     members = np.array([(0, 1, 1), (0, 15, 1), (0, 16, -1), (1, 3, -1), (1, 13, 1), (1, 12, -1), (2, 15, 1)], np.int32)
@@ -260,6 +266,7 @@ NETWORK_VARIANTS = {
     "units_with_polygons": lambda network: add_dc_lines(add_piecewise_costs(add_units(add_polygons(network)))),
     "voltage_dependent_limits": add_voltage_dependent_limits,
     "reserves": add_reserves,
+    "reserves_of_batteries": add_battery_reserves,
     "reserves_of_units": lambda network: add_reserves(add_piecewise_costs(add_units(network)), (100.0, 30.0)),
     "interfaces": add_interfaces,
     "dc_island": supply_leaf_by_dc_line,

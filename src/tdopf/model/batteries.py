@@ -25,7 +25,9 @@ class Segments(NamedTuple):
 
 def replace_segments(generators: Generators, rows: IntegerArray, *added: Segments) -> Generators:
     """Return ``generators`` without the segments of ``rows``, and with ``added``."""
-    own = Segments(generators.segment_generator.astype(np.int64), generators.segment_slope, generators.segment_intercept)
+    own = Segments(
+        generators.segment_generator.astype(np.int64), generators.segment_slope, generators.segment_intercept
+    )
     is_kept = ~np.isin(own.generator, rows)
     owner, slope, intercept = map(np.concatenate, zip((column[is_kept] for column in own), *added, strict=True))
     order = np.argsort(owner, kind="stable")
@@ -109,10 +111,13 @@ def narrow_to_stored_energy(generators: Generators, batteries: GeneratorBatterie
 
 
 def limit_battery_reserve(network: TransmissionNetwork, hours: float) -> TransmissionNetwork:
-    """Limit each award to what lasts for ``reserve_hours`` after ``hours`` at the battery's highest output."""
+    """Limit each award to what lasts for ``reserve_hours``, both now and after ``hours`` at the battery's setpoint."""
     if (reserves := network.reserves) is None or (batteries := network.batteries) is None:
         return network
     rows, max_mw = batteries.generator_index, reserves.max_mw.copy()
-    remaining_mwh = (_compute_usable_mwh(batteries) - hours * network.generators.p_max_mw[rows].clip(0)).clip(0)
-    max_mw[rows] = np.minimum(max_mw[rows], remaining_mwh / batteries.reserve_hours)
-    return replace(network, reserves=replace(reserves, max_mw=max_mw))
+    output_weight, sustained_mw = np.zeros((2, len(max_mw)))
+    output_weight[rows] = hours / batteries.reserve_hours
+    sustained_mw[rows] = _compute_usable_mwh(batteries) / batteries.reserve_hours
+    max_mw[rows] = np.minimum(max_mw[rows], sustained_mw[rows])
+    reserves = replace(reserves, max_mw=max_mw, output_weight=output_weight, sustained_mw=sustained_mw)
+    return replace(network, reserves=reserves)

@@ -201,6 +201,9 @@ class Reserves:
     max_mw: FloatArray
     shortfall_price_per_mwh: float | None = None  # Without it, the requirements are hard limits.
     capacity_mw: FloatArray | None = None  # Each generator's maximum without ramp limits. Only a forecast has it.
+    # A battery's award plus ``output_weight`` times its P is at most ``sustained_mw``. Only a forecast has them.
+    output_weight: FloatArray | None = None  # 0 for any other generator, which has no such limit.
+    sustained_mw: FloatArray | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,7 +22,7 @@ from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, add
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
 VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
 VARIANTS += ["polygons", "unit_maximum", "unit_minimum", "units_with_polygons", "voltage_dependent_limits"]
-VARIANTS += ["reserves", "reserves_of_units", "interfaces", "shortage of reserves"]
+VARIANTS += ["reserves", "reserves_of_batteries", "reserves_of_units", "interfaces", "shortage of reserves"]
 VARIANTS += ["current_limits", "shortage of base", "shortage of current_limits", "shortage of dc_lines"]
 BORDERED_VARIANTS = ["base", "all_generator_features", "dc_lines", "units_with_polygons", "voltage_dependent_limits"]
 VARIANTS += [f"bordered {variant}" for variant in [*BORDERED_VARIANTS, "fixed_generators", "shortage of base"]]

@@ -1,7 +1,8 @@
-"""The energy behind a battery's reserve in the advisory intervals, by the rule of ``limit_battery_reserve``.
+"""The energy behind a battery's reserve in the advisory intervals.
 
-An award needs one step's energy besides its own, so that rule is not convex. A first run ignores it. If its awards lack
-energy, there are two restrictions that meet the rule: floors for those awards, or the awards that its energy permits.
+An award needs its own energy and that of one step at the highest output, which meets ``limit_battery_reserve`` at any
+setpoint. A first run ignores that rule. If its awards lack energy, there are two restrictions that meet it: floors for
+those awards, or the awards that its energy permits.
 """
 
 from dataclasses import replace

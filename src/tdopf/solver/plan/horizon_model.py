@@ -193,7 +193,7 @@ class HorizonModel:
         return replace(island, generators=self._divide_segments(island.generators))
 
     def _divide_segments(self, table: Generators) -> Generators:
-        """Give each member of a transmission battery the outer segments of its side. Its offer has the slope at 0 MW."""
+        """Give each member of a transmission battery the outer segments of its side of 0 MW."""
         discharging, charging = self.battery_rows[:, self._own_batteries]
         outer, charging_row = split_costs_at_zero(table, discharging)[1], np.zeros(self.own_count, np.int64)
         charging_row[discharging] = charging

@@ -41,6 +41,8 @@ def append_generators(network: TransmissionNetwork, added: Generators, costs: Co
             cost_per_mwh=np.pad(reserves.cost_per_mwh, (0, count)),
             max_mw=np.pad(reserves.max_mw, (0, count)),
             capacity_mw=None if reserves.capacity_mw is None else np.append(reserves.capacity_mw, added.p_max_mw),
+            output_weight=None if reserves.output_weight is None else np.pad(reserves.output_weight, (0, count)),
+            sustained_mw=None if reserves.sustained_mw is None else np.pad(reserves.sustained_mw, (0, count)),
         )
     return replace(
         network,
@@ -76,7 +78,8 @@ def join_networks(networks: Sequence[TransmissionNetwork]) -> TransmissionNetwor
 
 def _join_tables(tables: Sequence[Table], starts: Mapping[str, IntegerArray], **columns: Any) -> Table:
     """Concatenate the array fields that ``columns`` lacks. ``starts`` has each table's offset of an index column."""
-    row_counts = [len(getattr(table, fields(table)[0].name)) for table in tables]
+    key = "max_mw" if isinstance(tables[0], Reserves) else fields(tables[0])[0].name  # Optional ones are per generator.
+    row_counts = [len(getattr(table, key)) for table in tables]
     for name in (column.name for column in fields(tables[0]) if column.name not in columns):
         parts = [getattr(table, name) for table in tables]
         if (template := next((part for part in parts if isinstance(part, np.ndarray)), None)) is None:

@@ -1,6 +1,7 @@
 """Spinning reserve. Each award and each priced shortfall is a variable, and the rows are linear:
 
 capacity - P - award                               per generator, and summed over a generating unit
+sustained - weight * P - award                     per battery
 sum of the zone's awards + shortfall - requirement
 """
 
@@ -68,7 +69,7 @@ class _LinearRows(BorderedFamily):
 
 
 class ReserveHeadroom(_LinearRows):
-    """A key is twice a generator's index, plus 1 for the row of its unit."""
+    """A key is twice a generator's index, plus 1 for the row of its unit, plus twice their count for its energy."""
 
     key_block = 11
 
@@ -82,8 +83,9 @@ class ReserveHeadroom(_LinearRows):
         is_power = self.pattern.entry_variable < 2 * len(state.model.load) + 3 * len(state.model.generator_bus)
         row, variable = self.pattern.entry_term[is_power], self.pattern.entry_variable[is_power]
         generator, is_unit = (variable - 2 * len(state.model.load)) // 3, self.keys[row] % 2 == 1
-        is_apart = is_unit | (self.constant[row] - state.x[variable] > _BINDING_DISTANCE_PU)
-        np.subtract.at(multipliers.generator[:, 0], generator, z[row] * is_apart)
+        gradient = self.gradient[is_power]
+        is_apart = is_unit | (self.constant[row] + gradient * state.x[variable] > _BINDING_DISTANCE_PU)
+        np.add.at(multipliers.generator[:, 0], generator, gradient * z[row] * is_apart)
         np.add.at(multipliers.unit, generator, z[row] * is_unit)
 
 
@@ -127,6 +129,10 @@ def build_reserve_families(network: TransmissionNetwork, model: Formulation) -> 
     useful = np.fmin(capacity - lowest, (reserves.is_member * requirement[:, None]).max(axis=0))
     for members, limit in units:
         useful[members] = np.minimum(useful[members], limit - lowest[members].sum())
+    weight, sustained = np.zeros((2, count))
+    if reserves.output_weight is not None and reserves.sustained_mw is not None:
+        weight, sustained, rows = reserves.output_weight, reserves.sustained_mw / base_mva, reserves.output_weight > 0
+        useful[rows] = np.minimum(useful[rows], sustained[rows] - weight[rows] * lowest[rows])
     upper = np.minimum(reserves.max_mw / base_mva, _IMPLIED_BOUND_FACTOR * useful)
     element = np.flatnonzero(network.generators.in_service & (upper > INTERIOR_WIDTH_PU))
     awards = ReserveAwards(len(model.lower), element, upper[element], base_mva * reserves.cost_per_mwh[element])
@@ -142,17 +148,27 @@ def build_reserve_families(network: TransmissionNetwork, model: Formulation) -> 
     # A requirement of exactly the available reserve keeps an interior.
     constant = INTERIOR_WIDTH_PU - requirement[zone]
     requirements = ReserveRequirements(pattern, zone, constant, gradient=np.ones(len(entries[0])))
-    return [awards, shortfalls, _build_headroom(model, awards, capacity, units), requirements]
+    return [awards, shortfalls, _build_headroom(model, awards, capacity, units, weight, sustained), requirements]
 
 
 def _build_headroom(
-    model: Formulation, awards: ReserveAwards, capacity: FloatArray, units: list[tuple[IntegerArray, float]]
+    model: Formulation,
+    awards: ReserveAwards,
+    capacity: FloatArray,
+    units: list[tuple[IntegerArray, float]],
+    output_weight: FloatArray,
+    sustained: FloatArray,
 ) -> ReserveHeadroom:
-    """Each award shares a vertex with its generator's row."""
+    """Each award shares a vertex with its generator's rows."""
     award_count, generator_start = len(awards.element), 2 * len(model.load)
-    limited = np.flatnonzero(np.isfinite(capacity[awards.element]))
-    generator = awards.element[limited]
-    keys, constants, terms = [2 * generator], [capacity[generator]], [np.tile(np.arange(len(limited)), 2)]
+    powered, stored = (
+        np.flatnonzero(np.isfinite(capacity[awards.element])),
+        np.flatnonzero(output_weight[awards.element]),
+    )
+    limited = np.append(powered, stored)
+    generator, is_energy = awards.element[limited], np.arange(len(limited)) >= len(powered)
+    keys, terms = [2 * (generator + len(capacity) * is_energy)], [np.tile(np.arange(len(limited)), 2)]
+    constants = [np.where(is_energy, sustained[generator], capacity[generator])]
     variables = [generator_start + 3 * generator, awards.start + limited]
     for members, limit in units:
         if len(own := np.flatnonzero(np.isin(awards.element, members))) and limit < capacity[members].sum():
@@ -163,4 +179,5 @@ def _build_headroom(
     vertex, kept = np.append(limited, award_count + np.arange(len(keys) - 1)), np.arange(award_count)
     pattern = BorderPattern(vertex, np.concatenate(terms), np.concatenate(variables), awards.start + kept, kept)
     gradient = np.full(len(pattern.entry_term), -1.0)
+    gradient[len(powered) : len(limited)] = -output_weight[awards.element[stored]]
     return ReserveHeadroom(pattern, np.concatenate(keys), np.concatenate(constants), gradient=gradient)
