@@ -23,8 +23,7 @@ from tdopf.solver.transmission.constraints.family import CoupledStep, IterativeE
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 _ERROR_FRACTION = 0.1  # A step leaves an imbalance of this part of the point's error,
-_TOLERANCE_RANGE_PU = (1e-6, 1e-2)  # within this range,
-_RELATIVE_TOLERANCE_RANGE = (1e-12, 0.1)  # and within these parts of the injections that are due to other intervals.
+_RELATIVE_TOLERANCE_RANGE = (1e-12, 0.1)  # within these parts of the injections that are due to other intervals.
 
 
 class _Injections(NamedTuple):
@@ -95,8 +94,8 @@ class ChainElimination(IterativeElimination):
         solution = solve_condensed(right_hand_side).reshape(-1)
         remote_power, steps = self._compute_remote_steps(prices := solution.take(unknowns), generator_gradient)
         smallest, largest = (each * float(np.linalg.norm(remote_power)) for each in _RELATIVE_TOLERANCE_RANGE)
-        tolerance = min(max(_ERROR_FRACTION * error, _TOLERANCE_RANGE_PU[0]), _TOLERANCE_RANGE_PU[1])
-        if np.linalg.norm(imbalance := remote_power - power) > (tolerance := min(max(tolerance, smallest), largest)):
+        tolerance = min(max(_ERROR_FRACTION * error, smallest), largest)
+        if np.linalg.norm(imbalance := remote_power - power) > tolerance:
             for index, weight in enumerate(self._solver.compute_weights(multiply_matrix, imbalance, tolerance)):
                 self._runner.run_tasks(add_multiple, solution, weight, self._responses[index], solution)
             steps = self._compute_remote_steps(prices := solution.take(unknowns), generator_gradient)[1]

@@ -41,10 +41,11 @@ _BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (0.03, 0.3)
 # See journal/decisions/plan-latency.md.
 _LARGE_RUN_OPTIONS: dict[str, Any] = {
     "primal_tolerance": 1e-2,
-    "dual_tolerance": 1e-4,
-    "master_dual_tolerance": 1e-4,
+    "dual_tolerance": 1e-3,
+    "master_dual_tolerance": 1e-3,
     "worst_dual_tolerance": 0.1,
     "final_barrier_range": (1e-6, 1e-6),
+    "coupling_error_range_pu": (1e-2, 3e-2),
     "overshoot": 2.0,
     "accepted_error": 1.0,
     "direction_limit": 2,
