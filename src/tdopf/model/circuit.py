@@ -213,4 +213,5 @@ class Circuit:
 def compute_base_ratios(circuit: Circuit) -> FloatArray:
     """Return each line's base voltage at its to end over that at its from end: 1 unless the model's bases differ."""
     base_kv, lines = circuit.nodes.base_kv, circuit.lines
-    return base_kv[lines.to_node[lines.offset[:-1]]] / base_kv[lines.from_node[lines.offset[:-1]]]
+    first_conductor = lines.offset[:-1]
+    return base_kv.take(lines.to_node.take(first_conductor)) / base_kv.take(lines.from_node.take(first_conductor))

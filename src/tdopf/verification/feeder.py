@@ -158,6 +158,8 @@ def _check_devices(
 ) -> None:
     lowest, highest = conditions.device_setting_min, conditions.device_setting_max
     has_moved = setting != conditions.device_setting  # A device can stay at its present setting, whole or not.
+    if not np.count_nonzero(has_moved):
+        return
     excess = np.where(has_moved, setting - setting.clip(lowest, highest), 0.0)
     findings.check_errors(devices, "move_limit", excess, SETTING_TOLERANCE, "")
     step = np.array([regulator.tap_step for regulator in circuit.regulators] + [1.0] * len(circuit.capacitors))

@@ -239,9 +239,18 @@ def solve_with_pivot_margins(
 ) -> tuple[ComplexArray, FloatArray]:
     """Return the result of ``solve_sparse``, and each pivot's smaller singular value, signed as its determinant."""
     solutions, inverted_pivots = _solve_with_pivots(pattern, coefficients, factors, right_hand_sides)
-    by_real, by_imaginary = inverted_pivots.T
-    direct, conjugate = np.abs(by_real - 1j * by_imaginary), np.abs(by_real + 1j * by_imaginary)
-    return solutions, np.copysign(2 / (direct + conjugate), direct - conjugate)
+    return solutions, _compute_pivot_margins(inverted_pivots)
+
+
+@_compile
+def _compute_pivot_margins(inverted_pivots: ComplexArray) -> FloatArray:
+    margins = np.empty(len(inverted_pivots))
+    for k in range(len(margins)):
+        by_real, by_imaginary = _get_block(inverted_pivots, k)
+        direct = np.sqrt((by_real.real + by_imaginary.imag) ** 2 + (by_real.imag - by_imaginary.real) ** 2)
+        conjugate = np.sqrt((by_real.real - by_imaginary.imag) ** 2 + (by_real.imag + by_imaginary.real) ** 2)
+        margins[k] = np.copysign(2 / (direct + conjugate), direct - conjugate)
+    return margins
 
 
 def _solve_with_pivots(

@@ -20,7 +20,7 @@ def verify_prices(feeder: str | None, file_name: str, columns: Columns) -> list[
         Violation(feeder, file_name, "non_finite_value", None, detail=f"{name} is {values[row]}")
         for name, values in columns.items()
         if "price" in name
-        for row in np.flatnonzero(np.isinf(values))[:1]
+        for row in np.isinf(values).nonzero()[0][:1].tolist()
     ]
 
 

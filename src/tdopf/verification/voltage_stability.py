@@ -23,7 +23,8 @@ UnstablePort = tuple[int, str]
 
 
 def has_negative_pivot(pivot_margin_pu: FloatArray, port_mva: ComplexArray) -> bool:
-    return bool(-pivot_margin_pu.min() > compute_admittance_tolerance(port_mva))
+    lowest = pivot_margin_pu.item(pivot_margin_pu.argmin())
+    return lowest < 0 and -lowest > compute_admittance_tolerance(port_mva)
 
 
 def find_unstable_port(

@@ -1,12 +1,13 @@
 """A subproblem's regulators and capacitors: their allowed whole positions, and fixing them there."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.grid import FeederConditions
-from tdopf.solver.feeder.model.formulation import Formulation, convert_to_control
+from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.model.network import Device
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
@@ -19,14 +20,14 @@ class DeviceRange:
     """The whole positions that one device can reach in this interval. A position is an index into its arrays."""
 
     def __init__(self, device: Device, conditions: FeederConditions, regulator_count: int) -> None:
-        index, settings = device.device_index, device.settings
+        index, settings = device.device_index, device.settings.tolist()
         self.is_regulator = index < regulator_count
-        lowest, highest = conditions.device_setting_min[index], conditions.device_setting_max[index]
-        allowed = settings[(settings > lowest - _SETTING_TOLERANCE) & (settings < highest + _SETTING_TOLERANCE)]
-        self.values: list[float] = convert_to_control(device, allowed).tolist()  # Of the control.
-        step_counts = abs(allowed - conditions.device_setting[index]) / (settings[1] - settings[0])
-        self.step_counts: list[float] = step_counts.tolist()  # From the present setting, which may not be whole.
-        self.present = int(step_counts.argmin())
+        start = bisect_right(settings, conditions.device_setting_min.item(index) - _SETTING_TOLERANCE)
+        end = bisect_left(settings, conditions.device_setting_max.item(index) + _SETTING_TOLERANCE)
+        self.values: list[float] = device.values[start:end].tolist()  # Of the control.
+        setting, step = conditions.device_setting.item(index), settings[1] - settings[0]  # It may not be whole.
+        self.step_counts: list[float] = [abs(each - setting) / step for each in settings[start:end]]
+        self.present = self.step_counts.index(min(self.step_counts))
 
     def find_nearest_position(self, value: float) -> int:
         distances = [abs(each - value) for each in self.values]
@@ -80,7 +81,7 @@ def find_move_limited_devices(
     lowest, highest = conditions.device_setting_min, conditions.device_setting_max
     is_limited = np.zeros(len(lowest), np.bool_)
     for device, value in zip(devices, subproblem.control[subproblem.first_ratio :], strict=True):
-        index, settings, values = device.device_index, device.settings, convert_to_control(device, device.settings)
+        index, settings, values = device.device_index, device.settings, device.values
         distances = abs(values - value)
         position = int(distances.argmin())
         if lowest[index] < highest[index] and 0 < position < len(settings) - 1:
@@ -95,8 +96,6 @@ def find_move_limited_devices(
 def get_device_settings(subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions) -> FloatArray:
     """Return the settings of all devices, once the optimized ones are fixed."""
     settings = conditions.device_setting.copy()
-    for device, value in zip(devices, subproblem.control[subproblem.first_ratio :], strict=True):
-        settings[device.device_index] = device.settings[
-            np.abs(convert_to_control(device, device.settings) - value).argmin()
-        ]
+    for device, value in zip(devices, subproblem.control[subproblem.first_ratio :].tolist(), strict=True):
+        settings[device.device_index] = device.settings[np.abs(device.values - value).argmin()]
     return settings

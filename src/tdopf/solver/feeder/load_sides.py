@@ -121,7 +121,7 @@ class SideSelector:
             self._sides = self._sides._replace(phase=SidePhase.SIDES_TRIED)
             for side in (LoadSide.INNER, LoadSide.LOWER, LoadSide.UPPER):
                 self._compare_sides(LoadSides(phase=SidePhase.SIDES_TRIED), side, largest_cost, _SIDE_VOLTAGE_RADIUS_PU)
-        elif phase == SidePhase.OPEN and self._subproblem.pricing.groups["band"].any():
+        elif phase == SidePhase.OPEN and any(self._subproblem.pricing.groups["band"].tolist()):
             self._compare_band(_BAND_GAIN_FRACTION * largest_cost)
 
     def _compare_band(self, smallest_gain: float) -> None:

@@ -29,12 +29,13 @@ def settle_bands(subproblem: Subproblem, compliance: float) -> None:
     A step revises them before it is solved. Left to later rounds, each revision would be a kink for the master.
     """
     bands, scalars = subproblem.pricing.groups["band"], subproblem.scalars
-    if not (bands.any() or (len(bands) and scalars["barrier"] <= subproblem.options.release_barrier)):
+    if not (len(bands) and (any(bands.tolist()) or scalars["barrier"] <= subproblem.options.release_barrier)):
         return
-    network = get_network_model(subproblem, compliance)
+    network = None
     for _ in range(subproblem.options.band_revision_limit):
         previous = (bands.tolist(), scalars["emergency_count"])
         revise_pricing(subproblem.arrays, Revision.ADAPT.value)
         if (bands.tolist(), scalars["emergency_count"]) == previous:
             return
+        network = network or get_network_model(subproblem, compliance)
         solve_locally(subproblem, network)

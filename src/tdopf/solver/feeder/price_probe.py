@@ -13,8 +13,8 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, DUAL_STEP, NEWTON, RecordArray
 from tdopf.solver.feeder.kernels.linearization import linearize_system
 from tdopf.solver.feeder.kernels.newton import compute_step
-from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.linalg.compilation import compile_in_place
 
 _SHIFT_RANGE = (1e-6, 1e-5)  # Per unit of a control's range. Equal shifts of two bounds could cancel.
 
@@ -24,16 +24,17 @@ class MultiplierStep(NamedTuple):
     balance: FloatArray  # Of ``Iterate.point[MULTIPLIER]``.
 
 
-def probe_multipliers(formulation: Formulation, subproblem: Subproblem) -> MultiplierStep:
+def probe_multipliers(subproblem: Subproblem) -> MultiplierStep:
     """Return the change of the Newton step when each DER's bounds are tightened. This overwrites the linearization."""
-    state, gradient = subproblem.export_state(), _predict_voltage_gradient(subproblem)
-    unshifted_step = _compute_multiplier_step(subproblem, gradient)
-    problem = subproblem.problem._replace(controls=subproblem.problem.controls.copy())
-    _tighten_bounds(problem.controls[: subproblem.shed_index])
-    shifted = Subproblem(formulation, problem, subproblem.price_scale, subproblem.pricing)
-    shifted.import_state(state)
-    linearize_system(shifted.arrays, float(shifted.scalars["regularization"]), False)
-    return MultiplierStep(*map(np.subtract, _compute_multiplier_step(shifted, gradient), unshifted_step))
+    gradient, controls = _predict_voltage_gradient(subproblem), subproblem.problem.controls
+    unshifted_step, unshifted_controls = _compute_multiplier_step(subproblem, gradient), controls.tobytes()
+    try:
+        tighten_bounds(controls[: subproblem.shed_index], _draw_shifts(subproblem.shed_index))
+        linearize_system(subproblem.arrays, float(subproblem.scalars["regularization"]), False)
+        shifted_step = _compute_multiplier_step(subproblem, gradient)
+    finally:
+        controls.view(np.float64)[:] = np.frombuffer(unshifted_controls)
+    return MultiplierStep(shifted_step.dual - unshifted_step.dual, shifted_step.balance - unshifted_step.balance)
 
 
 @lru_cache(maxsize=256)
@@ -41,12 +42,13 @@ def _draw_shifts(control_count: int) -> FloatArray:
     return np.random.default_rng(0).uniform(*_SHIFT_RANGE, (2, control_count))
 
 
-def _tighten_bounds(controls: RecordArray) -> None:
-    shifts = _draw_shifts(len(controls))
-    bound_shift = shifts[0] * controls["scale"] * (controls["lower"] < controls["upper"])
-    controls["lower"] += bound_shift
-    controls["upper"] -= bound_shift
-    controls["inverse_rating_squared"] *= (1 + shifts[1]) ** 2
+@compile_in_place
+def tighten_bounds(controls: RecordArray, shifts: FloatArray) -> None:
+    for index, control in enumerate(controls):
+        if control.lower < control.upper:
+            control.lower += shifts[0, index] * control.scale
+            control.upper -= shifts[0, index] * control.scale
+        control.inverse_rating_squared *= (1 + shifts[1, index]) ** 2
 
 
 def _predict_voltage_gradient(subproblem: Subproblem) -> float:
@@ -61,6 +63,6 @@ def _compute_multiplier_step(subproblem: Subproblem, voltage_gradient: float) ->
     compute_step(subproblem.arrays, float(scalars["barrier"]), float(scalars["voltage"] + voltage_step), 0j, 1.0)
     columns = subproblem.get_multiplier_columns()
     return MultiplierStep(
-        work.steps[DUAL_STEP, : len(subproblem.iterate.dual)].copy(),
+        work.steps[DUAL_STEP, : subproblem.count_inequalities()].copy(),
         columns[:, NEWTON] + voltage_step * columns[:, BY_VOLTAGE],
     )

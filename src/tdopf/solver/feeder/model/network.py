@@ -4,6 +4,7 @@ A slot is the index of a conductor's real part in a vector of interleaved real a
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,7 +37,7 @@ from tdopf.solver.feeder.model.wiring import Wiring
 from tdopf.solver.linalg.compilation import compile_kernel
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Device:
     """A discrete device that the network represents by a ratio."""
 
@@ -44,6 +45,16 @@ class Device:
     settings: FloatArray
     ratios: FloatArray  # From the primary to the secondary side.
     is_reversed: bool  # The tree enters the stage from its secondary side.
+
+    def convert_to_controls(self, settings: FloatArray | list[float]) -> FloatArray:
+        """Return the control values that represent ``settings``."""
+        ratios = np.interp(settings, self.settings, self.ratios)
+        return (1 / ratios if self.is_reversed else ratios) - 1
+
+    @cached_property
+    def values(self) -> FloatArray:
+        """The control value of each of ``settings``."""
+        return self.convert_to_controls(self.settings)
 
 
 class CompiledNetwork(NamedTuple):
