@@ -47,6 +47,28 @@ def test_direction_cancels_every_residual_to_first_order(variant, monkeypatch):
     np.testing.assert_allclose(derivative, -evaluate_residuals(0), rtol=1e-5, atol=1e-5)
 
 
+def test_repeated_direction_needs_one_triangular_solve(monkeypatch):
+    problem = HorizonModel(add_battery(create_horizon(create_network()))).build_problem(PLAN_OPTIONS)
+    point, solves = problem.evaluate_point(build_cold_start(problem)), []
+    solve_system = problem.linear_solver.solve_system
+    monkeypatch.setattr(problem.linear_solver, "solve_system", lambda side: solves.append(side) or solve_system(side))
+    monkeypatch.setattr(chain_elimination, "_ERROR_FRACTION", 0.0)
+    system = NewtonSystem(point)
+    first = system.compute_direction(0.1)
+    assert len(solves) > 2
+    solves.clear()
+    second = NewtonSystem(point, replaced=system).compute_direction(0.1)
+    assert len(solves) == 1
+    np.testing.assert_allclose(second.x, first.x, atol=1e-5)
+
+
+def test_plan_is_independent_of_the_thread_count(monkeypatch):
+    horizon = add_battery(create_horizon(NETWORK_VARIANTS["reserves"](create_network())))
+    expected = solve_plan(horizon)
+    monkeypatch.setattr("tdopf.solver.transmission.problem._BUSES_PER_THREAD", 1)
+    assert solve_plan(horizon).warm_start == expected.warm_start
+
+
 def test_warm_start_gives_the_same_plan():
     previous = solve_plan(add_battery(create_horizon(create_network())))
     horizon = add_battery(create_horizon(create_network(), 1.01 * np.array(LOAD_SCALES)), stored_mwh=3.5)

@@ -45,12 +45,31 @@ def test_singular_pivot_is_reported(value):
     assert solver.factor_matrix() is None
 
 
-@pytest.mark.parametrize(("row_count", "min_partition_count"), [(50, 4), (30, PARTITION_COUNT)])
-def test_parallel_factorization_is_accurate_and_deterministic(row_count, min_partition_count):
-    rng = np.random.default_rng(0)
-    lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(row_count, -1)
-    edges = np.concatenate([np.column_stack([grid[:-1].ravel(), grid[1:].ravel()]) for grid in (lattice, lattice.T)])
-    assert np.count_nonzero(np.diff(analyze_graph(lattice.size, edges).partition_start)) >= min_partition_count
+def create_lattices(island_count, row_count):
+    """Return the vertices as [island, row, column], and the edges."""
+    lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(island_count, row_count, -1)
+    edges = [np.column_stack([grid[:, :-1].ravel(), grid[:, 1:].ravel()]) for grid in (lattice, lattice.mT)]
+    return lattice, np.concatenate(edges)
+
+
+@pytest.mark.parametrize("group_index", range(3))
+def test_singular_pivot_in_a_separator_group_is_reported(group_index):
+    lattice, edges = create_lattices(3, 25)
+    pattern = analyze_graph(lattice.size, edges)
+    solver = create_solver(lattice.size, edges, np.random.default_rng(0), 30, 2)
+    solver.diagonal[pattern.order[pattern.group_start[group_index]]] = np.nan
+    assert solver.factor_matrix() is None
+
+
+@pytest.mark.parametrize(
+    ("island_count", "row_count", "min_partition_count"),
+    [(1, 50, 4), (1, 30, PARTITION_COUNT), (3, 25, 6)],
+)
+def test_parallel_factorization_is_accurate_and_deterministic(island_count, row_count, min_partition_count):
+    rng, (lattice, edges) = np.random.default_rng(0), create_lattices(island_count, row_count)
+    pattern = analyze_graph(lattice.size, edges)
+    assert np.count_nonzero(np.diff(pattern.partition_start)) >= min_partition_count
+    assert np.count_nonzero(np.diff(pattern.group_start)) == island_count
     right_hand_side = rng.normal(size=(lattice.size, 4))
 
     solutions = set()
