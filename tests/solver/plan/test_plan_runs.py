@@ -9,6 +9,7 @@ from tdopf.model.plan import PlanFailure
 from tdopf.model.security import SecurityPolicy
 from tdopf.model.transmission import CostCurves
 from tdopf.solver.interface import SolveError
+from tdopf.solver.master.barrier_update import relax_final_barrier
 from tdopf.solver.plan import chain_elimination
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
@@ -23,6 +24,7 @@ from tests.support.horizons import (
     solve_binding_case,
     update_interval,
 )
+from tests.support.plan_faults import LARGE_PLAN_OPTIONS
 from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
 
 
@@ -140,3 +142,22 @@ def test_generator_starts_ramping_for_an_outage_that_binds_later():
     warm = solve_plan(horizon, plan.warm_start, security=tasks)
     assert warm.solve_path[0].startswith("plan_warm:converged")
     np.testing.assert_allclose(warm.generator_p_mw, plan.generator_p_mw, atol=0.5)
+
+
+@pytest.mark.parametrize("load_scale", [1.0, 3.0], ids=["ordinary", "shortage"])
+def test_options_of_a_large_secured_run_give_the_same_plan(load_scale):
+    horizon = add_battery(create_horizon(create_network(), load_scale * np.array(LOAD_SCALES)))
+    # Without outages, the two plans solve the same problem.
+    policy = SecurityPolicy(is_branch_selected=np.zeros(17, bool), is_generator_selected=np.zeros(5, bool))
+    tasks, expected = [NetworkScreening(each, policy) for each in horizon.networks], solve_plan(horizon)
+    cold = solve_plan(horizon, security=tasks, options=LARGE_PLAN_OPTIONS)
+    warm = solve_plan(horizon, cold.warm_start, security=tasks, options=LARGE_PLAN_OPTIONS)
+    assert (expected.unserved_mw.sum() > 1) == (load_scale > 1) and warm.refit_rows and not cold.refit_rows
+    assert [cold.cost, warm.cost] == pytest.approx([expected.cost] * 2, rel=1e-4)
+
+
+def test_final_barrier_is_relaxed_only_in_a_long_run():
+    options = replace(PLAN_OPTIONS, final_barrier_relaxation=(14, 2.0, 1e-5))
+    barriers = [relax_final_barrier(1e-6, iteration, options) for iteration in (0, 14, 16, 599)]
+    assert barriers == pytest.approx([1e-6, 1e-6, 4e-6, 1e-5])
+    assert relax_final_barrier(1e-6, 599, PLAN_OPTIONS) == 1e-6

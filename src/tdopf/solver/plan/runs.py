@@ -50,6 +50,10 @@ _LARGE_RUN_OPTIONS: dict[str, Any] = {
     "accepted_error": 1.0,
     "direction_limit": 2,
     "smallest_admitted_length": 0.1,
+    # In a shortage, the steps at a small barrier follow almost flat directions, and need inertia corrections.
+    "final_barrier_relaxation": (14, 1.5, 1e-4),
+    "proximal_weight_per_price": 4e-3,
+    "inertia_margin": 2.0,
 }
 
 
