@@ -96,6 +96,20 @@ def store_lanes(_: Any, array: Any, index: Any, value: Any) -> Any:
 
 
 @intrinsic
+def prefetch_lanes(_: Any, array: Any, index: Any) -> Any:
+    """Start to move the vector of ``load_lanes`` into the cache."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        start = builder.bitcast(_get_pointer(context, builder, signature, arguments), cgutils.voidptr_t)
+        function_type = ir.FunctionType(ir.VoidType(), [start.type, _INT32, _INT32, _INT32])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        for offset in range(0, LANE_COUNT * array.dtype.bitwidth // 8, _ALIGNMENT_BYTES):
+            builder.call(function, [builder.gep(start, [_INT32(offset)]), _INT32(0), _INT32(3), _INT32(1)])
+
+    return types.none(array, index), generate
+
+
+@intrinsic
 def convert_lanes(_: Any, value: Any, array: Any) -> Any:
     """Return a scalar or a vector as a vector with the precision of ``array``."""
 

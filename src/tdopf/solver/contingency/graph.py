@@ -30,6 +30,7 @@ class IslandGraph:
     terminal_block: IntegerArray
     local_terminal: IntegerArray  # Per terminal of the network: its index in ``terminal``, or -1. The last is -1.
     row_of_bus: IntegerArray  # Per bus of the network; -1 outside the island.
+    other_buses: IntegerArray  # Those outside it.
 
     def find_blocks(self, first_row: IntegerArray, second_row: IntegerArray) -> IntegerArray:
         """Return the pattern's block for each pair of adjacent rows, and any block for two equal rows."""
@@ -88,6 +89,7 @@ class NetworkGraph:
             terminal_block=_find_blocks(keys, count + 1, near_row, far_row),
             local_terminal=local_terminal,
             row_of_bus=row_of_bus,
+            other_buses=np.flatnonzero(row_of_bus < 0),
         )
 
 

@@ -111,7 +111,8 @@ class LaneSolver:
             if not (active_count := np.count_nonzero(lanes.status)):
                 return
             take_step(network, self._factors, vectors, lanes)
-            update_varying_sites(self._sites, vectors, lanes)
+            if len(self._sites.varying_sites):
+                update_varying_sites(self._sites, vectors, lanes)
             evaluate_mismatches(network, vectors, lanes)
             update_controls(state, self._settings)
             self._work_counts["sweeps"] += 1

@@ -66,7 +66,7 @@ class OutageScreener:
                 is_solved[finished.cases], slack_pu[finished.cases] = True, finished.slack_pu
                 collector.add_lanes(finished)
                 if states:
-                    states.add_lanes(island.graph.row_of_bus, finished)
+                    states.add_lanes(island.graph, finished)
             parts.append(collector.get_findings())
         if states:
             for case in np.flatnonzero(~cases.is_energised).tolist():

@@ -9,7 +9,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.screening import OutageStates, StateConsumer
 from tdopf.solver.contingency.cases import Cases
-from tdopf.solver.contingency.graph import NetworkGraph
+from tdopf.solver.contingency.graph import IslandGraph, NetworkGraph
 from tdopf.solver.contingency.lane_solver import FinishedLanes
 from tdopf.solver.linalg.compilation import compile_in_place, keep_loop_rolled
 
@@ -25,12 +25,12 @@ class StateAssembler:
         self._missing_count = Counter(cases.outage.tolist())  # Of each outage's cases.
         self._partial_states: dict[int, ComplexArray] = {}  # Of outages that affect several islands.
 
-    def add_lanes(self, row_of_bus: IntegerArray, finished: FinishedLanes) -> None:
+    def add_lanes(self, graph: IslandGraph, finished: FinishedLanes) -> None:
         start = 0
         while start < len(finished.lanes):
             first = len(self._outages)
             lanes = finished.lanes[start : start + BATCH_SIZE - first]
-            _copy_lanes(finished.voltage, lanes, row_of_bus, self._base_pu, self._batch[first:])
+            _copy_lanes(finished.voltage, lanes, graph.bus, graph.other_buses, self._base_pu, self._batch[first:])
             for slot, case in enumerate(finished.cases[start : start + len(lanes)].tolist(), first):
                 self._complete_case(case, slot)
             start += len(lanes)
@@ -68,9 +68,18 @@ class StateAssembler:
 
 @compile_in_place
 def _copy_lanes(
-    voltage: FloatArray, lanes: IntegerArray, row_of_bus: IntegerArray, base: ComplexArray, states: ComplexArray
+    voltage: FloatArray,
+    lanes: IntegerArray,
+    bus_of_row: IntegerArray,
+    other_buses: IntegerArray,
+    base: ComplexArray,
+    states: ComplexArray,
 ) -> None:
-    for bus, row in enumerate(row_of_bus):
+    """``voltage`` is larger than the states that it fills, so it is the one that is read in order."""
+    for row, bus in enumerate(bus_of_row):
         for slot, lane in enumerate(lanes):
             keep_loop_rolled()
-            states[slot, bus] = complex(voltage[row, 0, lane], voltage[row, 1, lane]) if row >= 0 else base[bus]
+            states[slot, np.uint64(bus)] = complex(voltage[row, 0, np.uint64(lane)], voltage[row, 1, np.uint64(lane)])
+    for slot in range(len(lanes)):
+        for bus in other_buses:
+            states[slot, bus] = base[bus]

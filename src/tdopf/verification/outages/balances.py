@@ -11,6 +11,7 @@ from tdopf.lanes import (
     compare_greater,
     convert_lanes,
     load_lanes,
+    prefetch_lanes,
     replace_lanes,
     store_lanes,
     update_max_norm,
@@ -18,6 +19,8 @@ from tdopf.lanes import (
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray
 
 compile_kernel = compile_cached(nogil=True, error_model="numpy", fastmath={"contract"})
+
+_PREFETCH_DISTANCE = 8  # Terminals. A network's order of buses often puts neighbours far apart.
 
 LaneBits = NDArray[np.uint16]
 TERMINAL = np.dtype(
@@ -127,7 +130,12 @@ def sum_balances(network: Network, batch: Batch, overload: float, voltage_excess
         load, shunt = network.load_mva[bus], network.shunt_mva[bus]
         p, q, total_real, total_imaginary = load.real + shunt.real * square, load.imag + shunt.imag * square, zero, zero
         for index in range(batch.terminal_start[bus], batch.terminal_start[bus + 1]):
-            terminal = terminals[np.uint32(index)]
+            terminal, later = (
+                terminals[np.uint32(index)],
+                terminals[min(index + _PREFETCH_DISTANCE, len(terminals) - 1)],
+            )
+            prefetch_lanes(voltage, 2 * later.far_bus)
+            prefetch_lanes(voltage, 2 * later.far_bus + 1)
             own, mutual, far = terminal.own_admittance, terminal.mutual_admittance, 2 * terminal.far_bus
             far_real, far_imaginary = load_lanes(voltage, far), load_lanes(voltage, far + 1)
             first = own.real * real - own.imag * imaginary + mutual.real * far_real - mutual.imag * far_imaginary
