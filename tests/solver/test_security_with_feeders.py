@@ -11,6 +11,7 @@ from tdopf.model.security import SecurityPolicy
 from tdopf.results.screening import SerialScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.solver.interface import FeederStateLostError
+from tdopf.solver.master.security_screening import compute_tolerated_gap
 from tdopf.solver.options import DEFAULT_OPTIONS, SecurityOptions, SolverOptions
 from tests.support.solved_grid import copy_small_grid
 from tests.support.solving import RecordingPool
@@ -55,6 +56,23 @@ def test_lost_feeder_state_gives_the_same_result(grid, security):
         result = solve_grid(grid, partial(lose_state, lost_index), options)[0]
         assert any(":state_lost:" in entry for entry in result.statistics.solve_path)
         assert result.warm_start == expected.warm_start
+
+
+def test_lost_iterations_do_not_widen_the_tolerated_gap(grid, monkeypatch):
+    def record_gap(*arguments):
+        gaps.append(compute_tolerated_gap(*arguments))
+        return gaps[-1]
+
+    def lose_state(index, _):
+        if index == len(pool.exchanges) - 1:
+            raise FeederStateLostError
+
+    monkeypatch.setattr("tdopf.solver.master.security.compute_tolerated_gap", record_gap)
+    gaps, options = [], SolverOptions(security=SecurityOptions(gap_work=500.0))
+    pool = solve_grid(grid, options=options)[1]
+    expected = gaps.copy()
+    solve_grid(grid, lose_state, options)
+    assert gaps[-len(expected) :] == expected
 
 
 def test_feeders_return_to_the_published_solution_after_a_failed_pass(grid):

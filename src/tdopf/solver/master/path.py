@@ -37,6 +37,12 @@ class SolvePath:
     iteration_count: int = 0
     round_count: int = 0
     is_cut_short: bool = False  # The search budget has omitted or interrupted a search.
+    lost_iteration_count: int = 0  # Of the stages that were repeated after a loss of state.
+
+    @property
+    def effective_iteration_count(self) -> int:
+        """The count that the solve would have without any loss of state."""
+        return self.iteration_count - self.lost_iteration_count
 
     def record_stage(self, stage: str, outcome: Outcome) -> Outcome:
         """Append an entry with the iterations since the previous one, and return ``outcome``."""
@@ -46,8 +52,10 @@ class SolvePath:
 
     def repeat_after_state_loss(self, stage: str, execute_stage: Callable[[], T]) -> T:
         """Return the value of ``execute_stage``, which begins with a START. The pool limits the number of losses."""
+        initial_count = self.effective_iteration_count
         while True:
             try:
                 return execute_stage()
             except FeederStateLostError:
                 self.record_stage(stage, Outcome.STATE_LOST)
+                self.lost_iteration_count = self.iteration_count - initial_count

@@ -148,4 +148,4 @@ def has_only_exact_rows(iterate: CoupledIterate) -> bool:
 
 def measure_work(iterate: CoupledIterate, iteration_count: int | None = None) -> int:
     size = iterate.problem.bus_count + iterate.options.security.buses_per_feeder * len(iterate.replies)
-    return (iteration_count or iterate.iteration_count) * size
+    return (iteration_count or iterate.path.effective_iteration_count) * size
