@@ -70,10 +70,12 @@ class SecurityPasses:
         self._retreat_count, self._awaits_plain_optimum = 0, False
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
 
-    def choose_largest_weight(self, problem: MasterProblem) -> float:
-        """Return the largest cost weight at which an overload costs at most ``scaled_overload_price``."""
+    def choose_largest_weight(self, problem: MasterProblem, *, has_priced_limits: bool = False) -> float:
+        """Return the largest cost weight at which an overload costs at most its scaled price in the options."""
+        options = self._options
+        largest_price = options.priced_scaled_overload_price if has_priced_limits else options.scaled_overload_price
         price = problem.cost_scale * problem.network.base_mva * self._task.policy.overload_price_per_mvah
-        return float(np.clip(self._options.scaled_overload_price / price, problem.options.scarcity_cost_weight, 1.0))
+        return float(np.clip(largest_price / price, problem.options.scarcity_cost_weight, 1.0))
 
     def adapt_options(self, problem: MasterProblem, warm: MasterIterate | None) -> SolverOptions:
         """Return the options of ``problem`` without the runs that only rows' prices and errors would cause."""
@@ -93,7 +95,7 @@ class SecurityPasses:
         self._awaits_plain_optimum = not self._awaits_plain_optimum and self._is_premature(iterate, screening)
         if self._awaits_plain_optimum:
             return False
-        if not self._needs_revision(iterate, screening, self._options.unpriced_tolerance):
+        if not self._needs_revision(iterate, screening, is_converged=False):
             self._coarse_count = 0
             if security := _correct_offsets(iterate, screening):
                 _continue_with_rows(iterate, security, iterate.barrier)
@@ -113,7 +115,7 @@ class SecurityPasses:
         pass_limit = self._options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
         for pass_count in count():
             screening = screen_iterate(iterate, self._task, may_be_final=True)
-            is_settled = not self._needs_revision(iterate, screening, self._options.final_tolerance)
+            is_settled = not self._needs_revision(iterate, screening, is_converged=True)
             if descent:
                 descent = continue_descent(descent, describe_pass(iterate, screening, is_settled), self._options)
                 is_last = not descent or measure_work(iterate) > self._options.search_work_limit
@@ -162,7 +164,7 @@ class SecurityPasses:
         # An exact gradient holds only until a generator reaches a reactive limit, so it predicts the next case worse.
         return fit_rows(iterate.point, screening.point, pairs, np.zeros_like(pairs.is_exact), self._options)
 
-    def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, unpriced_tolerance: float) -> bool:
+    def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, *, is_converged: bool) -> bool:
         options, assessment = self._options, screening.assessment
         if self._was_accurate is None:
             is_cheap = assessment.gap <= compute_tolerated_gap(iterate, options.trusted_iteration_count)
@@ -171,7 +173,12 @@ class SecurityPasses:
             self._reserve = self._reserve.record_screening(screening.collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):
             return True
-        tolerated_gap = compute_tolerated_gap(iterate)
+        unpriced_tolerance, iteration_count = options.final_tolerance, iterate.path.effective_iteration_count
+        if not is_converged:
+            unpriced_tolerance = options.unpriced_tolerance
+            if not has_only_exact_rows(iterate):  # The tolerance will have grown by the end of the run.
+                iteration_count = max(iteration_count, options.trusted_iteration_count)
+        tolerated_gap = compute_tolerated_gap(iterate, iteration_count)
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
     def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
