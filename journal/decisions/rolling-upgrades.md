@@ -33,3 +33,10 @@ Now (f2dfd89) the worker gets no more of the case's requests, and drops the feed
 left half changed. The same message from a second worker fails the case. Two workers that both lack memory would give the
 same message, so `MemoryError` and `OSError` fail it only when every worker has raised something. A demotion for errors
 may take half of the workers, against a quarter for slowness: with a quarter, a cluster of three could demote none.
+
+## Dropping protocol 1
+
+7f6e97a7 speaks protocol 2, so eead0178 removed protocol 1 and the fallbacks for calls that only earlier hosts lack. Three hosts of 7f6e97a7 itself were then upgraded in turn, with a forecast after each.
+The catalog's checks for directory version 4 stay: a forgotten host of version 3 can no longer call a node, but can still write to etcd.
+
+Refusing the previous protocol whenever every host has the present directory version was a wrong simplification. A release may change the protocol without that version, and its first upgraded storage nodes then refused all other hosts.
