@@ -42,7 +42,7 @@ from tdopf.solver.transmission.pivot import SINGULAR, factor_pivot
 from tdopf.solver.transmission.symbolic import PARTITION_COUNT, FactorPattern, analyze_graph
 
 ROW_BATCH_SIZE = 128  # Rows are loaded in batches so that their cache misses overlap.
-_PANEL_ROW_COUNT = 16  # Of the separator. Only the updates within a panel are serial.
+_PANEL_ROW_COUNT = 16  # Of the separator; at least PARTITION_COUNT. Only the updates within a panel are serial.
 _PREFETCH_DISTANCE = 24  # In blocks.
 _BLOCKS_PER_PAGE = 32
 _ZERO_BLOCK = np.zeros((4, 4))
@@ -110,8 +110,11 @@ class BlockLDL:
             return np.empty(0)
         is_selected = _mark_ancestor_rows(self._pattern, np.bincount(vertices, minlength=len(self.diagonal)) > 0)
         row_length = int(np.diff(self._pattern.row_start).max()) + _BLOCKS_PER_PAGE
-        scratch = allocate_blocks(PARTITION_COUNT * row_length).reshape(PARTITION_COUNT, row_length, 4, 4)
-        _invert_rows(self._arrays, is_selected, scratch[0], self._separator.start, self._separator.stop)
+        scratch = allocate_blocks(_PANEL_ROW_COUNT * row_length).reshape(_PANEL_ROW_COUNT, row_length, 4, 4)
+        for stop in range(self._separator.stop, self._separator.start, -_PANEL_ROW_COUNT):
+            arguments = self._arrays, is_selected, scratch, max(stop - _PANEL_ROW_COUNT, self._separator.start), stop
+            self._runner.run_tasks(_begin_inverse_panel, *arguments)
+            _complete_inverse_panel(*arguments)
         self._runner.run_tasks(_invert_partition, self._arrays, is_selected, scratch)
         entries, rows = np.empty(len(self.diagonal)), np.flatnonzero(is_selected)
         entries[self._pattern.order[rows]] = self._factor.inverse[rows, component, component]
@@ -328,10 +331,10 @@ def _solve_partition(task: int, pattern: FactorPattern, factor: Factor, work: Fl
 
 
 @compile_inline
-def _subtract_inverse_row(arrays: _Factorization, scratch: FloatArray, block: int, first: int, end: int) -> Block:
-    """Apply the inverted row of ``block``'s column to the blocks from ``block`` to ``end``; return the first of them.
+def _subtract_inverse_row(arrays: _Factorization, scratch: FloatArray, block: int, first: int, end: int) -> None:
+    """Apply the inverted row of ``block``'s column to the blocks from ``block`` to ``end``.
 
-    ``scratch`` holds the multipliers of the blocks from ``first``, and that of ``block`` is overwritten. Products with
+    ``scratch`` holds the multipliers of the blocks from ``first``, and its last block is overwritten. Products with
     transposed blocks are summed elementwise and reduced once, so that the loop has no shuffle.
     """
     pattern, (upper, _, inverse) = arrays.pattern, arrays.factor
@@ -350,38 +353,76 @@ def _subtract_inverse_row(arrays: _Factorization, scratch: FloatArray, block: in
         set_block(upper, later, subtract_product(get_block(upper, later), multiplier, upper, source))
         source += 1
     for index, terms in enumerate((terms_0, terms_1, terms_2, terms_3)):
-        set_vector(scratch, 4 * (block - first) + index, sum_rows(transpose_block(terms)))
-    total = get_block(upper, block) - transpose_block(get_block(scratch, block - first))
-    return subtract_product(total, multiplier, inverse, column)
+        set_vector(scratch, 4 * (len(scratch) - 1) + index, sum_rows(transpose_block(terms)))
+    total = get_block(upper, block) - transpose_block(get_block(scratch, len(scratch) - 1))
+    set_block(upper, block, subtract_product(total, multiplier, inverse, column))
+
+
+@compile_inline
+def _subtract_inverse_rows(arrays: _Factorization, scratch: FloatArray, row: int, start: int, stop: int) -> None:
+    """Apply to ``row`` the inverted rows from ``start`` to ``stop``."""
+    pattern = arrays.pattern
+    first, end = pattern.row_start[row] + 0, pattern.row_start[row + 1] + 0
+    for block in range(first, end):
+        if start <= pattern.block_column[block] < stop:
+            _subtract_inverse_row(arrays, scratch, block, first, end)
+
+
+@compile_inline
+def _begin_inverse_row(arrays: _Factorization, scratch: FloatArray, row: int, source_start: int) -> None:
+    """Begin Takahashi's recurrence, which overwrites ``row`` of ``upper`` and ``inverse`` with the matrix's inverse.
+
+    The row's ancestors from ``source_start`` on must be inverted already. ``scratch`` keeps the row's multipliers.
+    """
+    pattern, (upper, transform, inverse) = arrays.pattern, arrays.factor
+    first, end = pattern.row_start[row] + 0, pattern.row_start[row + 1] + 0
+    scaling = multiply_blocks(transpose_block(get_block(transform, row)), get_block(inverse, row))
+    for block in range(first, end):
+        keep_loop_rolled()
+        set_block(scratch, block - first, multiply_blocks(scaling, get_block(upper, block)))
+        set_block(upper, block, get_block(_ZERO_BLOCK, 0))
+    set_block(inverse, row, multiply_blocks(scaling, get_block(transform, row)))
+    _subtract_inverse_rows(arrays, scratch, row, source_start, len(pattern.order))
+
+
+@compile_inline
+def _complete_inverse_row(arrays: _Factorization, scratch: FloatArray, row: int) -> None:
+    """Compute the diagonal block, once the row has the terms of all its ancestors."""
+    pattern, (upper, _, inverse) = arrays.pattern, arrays.factor
+    first, diagonal = pattern.row_start[row] + 0, get_block(inverse, row)
+    for block in range(first, pattern.row_start[row + 1] + 0):
+        keep_loop_rolled()
+        diagonal = diagonal - multiply_blocks(
+            get_block(scratch, block - first), transpose_block(get_block(upper, block))
+        )
+    set_block(inverse, row, diagonal)
+
+
+@compile_tasks
+def _begin_inverse_panel(
+    task: int, arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray, start: int, stop: int
+) -> None:
+    for index in select_range(task, stop - start):
+        if is_selected[start + index]:
+            _begin_inverse_row(arrays, scratch[index], mark_nonnegative(start + index), stop)
 
 
 @compile_in_place
-def _invert_rows(arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray, start: int, stop: int) -> None:
-    """Overwrite the selected rows of ``upper`` and ``inverse`` with the matrix's inverse, by Takahashi's recurrence.
-
-    The rows' ancestors must be inverted already. ``scratch`` holds the blocks of one row.
-    """
-    pattern, (upper, transform, inverse) = arrays.pattern, arrays.factor
+def _complete_inverse_panel(
+    arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray, start: int, stop: int
+) -> None:
     for position in range(stop - 1, start - 1, -1):
         row = mark_nonnegative(position)
-        if not is_selected[row]:
-            continue
-        first, end = pattern.row_start[row] + 0, pattern.row_start[row + 1] + 0
-        scaling = multiply_blocks(transpose_block(get_block(transform, row)), get_block(inverse, row))
-        for block in range(first, end):
-            keep_loop_rolled()
-            set_block(scratch, block - first, multiply_blocks(scaling, get_block(upper, block)))
-            set_block(upper, block, get_block(_ZERO_BLOCK, 0))
-        diagonal = multiply_blocks(scaling, get_block(transform, row))
-        for block in range(first, end):
-            multiplier = get_block(scratch, block - first)
-            total = _subtract_inverse_row(arrays, scratch, block, first, end)
-            set_block(upper, block, total)
-            diagonal = diagonal - multiply_blocks(multiplier, transpose_block(total))
-        set_block(inverse, row, diagonal)
+        if is_selected[row]:
+            _subtract_inverse_rows(arrays, scratch[row - start], row, row, stop)
+            _complete_inverse_row(arrays, scratch[row - start], row)
 
 
 @compile_tasks
 def _invert_partition(task: int, arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray) -> None:
     starts = arrays.pattern.partition_start
-    _invert_rows(arrays, is_selected, scratch[task], starts[task] + 0, starts[task + 1] + 0)
+    for position in range(starts[task + 1] - 1, starts[task] - 1, -1):
+        row = mark_nonnegative(position)
+        if is_selected[row]:
+            _begin_inverse_row(arrays, scratch[task], row, row)
+            _complete_inverse_row(arrays, scratch[task], row)
