@@ -81,3 +81,52 @@ All 198 PGLib cases still match. Rounding changes the iteration counts of 12, mo
 
 What remains is flat. In the replay on eight threads, 103 of 176 ms were serial before f013eb3, in about a hundred NumPy expressions and small kernels. Not built:
 evaluating and assembling during the feeders' round (an estimated 12%), and a sparse solve for the trust region's trial forces (5%).
+
+## Third series: the plan's iteration
+
+A plan took 9-11 s of the secure day's 22. It already used the eight threads. The input here is the warm plan of 16:35 on the secure day of seed 5311, with 2,400
+feeders: five islands, 18 iterations. On a similar horizon, the factor had 357,000 blocks and 60 MB. A triangular solve reads it twice, which took 10 ms on one core, against
+2 ms for five islands in the cache. So solves are limited by memory, and they were half of the time. The remedy was to need fewer.
+
+Each row has the earlier ones, and none of the other changes of that day. The times are CPU seconds of the run and its set-up, on one thread, in three alternating runs.
+The host withheld 30-50% of the cores' time, so they are well above those of an idle machine, and **the gain on eight threads was not measured.**
+
+| Change | Triangular solves | CPU seconds |
+|---|---|---|
+| 791859b1 | 816 | 18.6, 15.9, 17.9 |
+| Only the last of a problem's up to four borders is analyzed. The analysis has counting sorts and an incomplete factorization for its ordering, with the same pattern (dfc91352) | 816 | 18.6, 17.7, 16.7 |
+| The Krylov method starts from a guess of the prices, and needs no final solve. The islands' separators are tasks (8e1d702f) | 248 | 11.2, 9.7, 10.8 |
+| Task loops without gathers; kernels for the border, the Hessian's diagonal and the step (b92fb43e) | 248 | 9.3, 9.2, 9.3 |
+
+The first change is within the noise of the total. It shortens the serial set-up from 2.4-2.7 s to 0.2-0.3, and moves one analysis of about 0.15 s into the first iteration.
+
+**The Krylov method's first residual was 1e5 to 1e6 tolerances.** An active ramp or energy row gives the gradient large terms of opposite signs in consecutive intervals.
+The chain cancels them, but the preconditioner, which treats each interval alone, turned them into injections of thousands of pu. Applying the chains to the gradient first costs no solve.
+
+| Variant, one run each | Solves |
+|---|---|
+| The solution is a combination of the earlier solves, and a step's later directions start from the last one's injections | 527 |
+| That, and the first direction starts from the chains' response to the gradient | 396 |
+| **Every direction starts from the chains' response to the gradient and to the last direction's prices** | 248 |
+| The first variant, preconditioned by the last two systems' directions | 495 |
+| The first variant, with each direction split into one per interval, which the same solve serves; with the recycled directions too | 554; 452 |
+
+On the next forecast, with one factorization per iteration, two more variants stayed within the scatter of 165-268 solves: a guess from the last iteration's prices, and lower local
+compliances for ramp-limited generators. Late iterations there stagnate for up to 17 directions, and the second variant shows that the ramps are probably not the cause.
+
+**Every task loop used gathers.** `select_range` returned its range from a function that only LLVM inlined, and by then the index had lost its sign. Inlined by Numba, the barrier's
+weights of 250,000 rows take 0.10 ms instead of 1.6, and two other passes 0.16 and 0.13 instead of 1.2 and 0.6. The wrong guess had been that those passes were limited by memory.
+
+**The binding case gained little.** Replays of its replies took 0.95, 1.09 and 1.10 CPU seconds against 1.04, 1.22 and 1.07 with N-1 rows, and 1.22, 1.38 and 1.59 against 1.44, 1.53 and 1.67
+without them, on 24 feeders. Each is the sum of every iteration's least time in nine runs, with cached analyses. A case with new N-1 rows also saves about 0.15 s of analyses.
+Afterwards, the separator's selected inverse got parallel panels: 1.0-1.1 ms of serial work per iteration instead of 2.2-2.4, for 0.3-0.9 ms more in all.
+
+At b92fb43e, all 111 PGLib cases up to 3,000 buses match, with the same percentiles of iterations. `shortages --seed 94102 --max-buses 600` has the same outcomes, and the regret of seed 94101
+at 05:30 is 4.5e-9 against 4.4e-9. Ipopt found no reference at 18:00.
+
+| Route left | Estimate |
+|---|---|
+| A single-precision copy of the factor's rows that the Krylov method needs, which are 61% of the blocks with 200 feeders | A third of the plan's solve time. It needs the final solve again |
+| The scarcity prices of `short_buses.py` from the block factorization instead of SuperLU | An eighth of a congested binding case's serial time |
+| Evaluating and assembling during the feeders' round | A tenth of that time, if a core is free |
+| The rest is flat: no other line has 3% of the serial time, except for the ordering | |
