@@ -188,7 +188,43 @@ feasible. The next is 76 operation costs, on IEEE 123.
 A placement simulated from each feeder's CPU time per round gives the slowest of 32 workers 1.3 times the mean, and the slowest of 128 twice the mean.
 Balancing each past round separately, or knowing the solve's costs in advance, gives 1.21 to 1.25 and 1.8 to 1.9, so the cost model stays.
 
+## One barrier for the relaxed plane, 315aff90
+
+With N-1 rows, rounding took twice as long, and the cause was unknown. A log of the trials showed it. The relaxed solution has a barrier of 3e-4, and the
+trials 1e-3, so their costs differ by the barrier terms. At N-1's cost scale, a tenth of the usual one, that offset was about +10 operation costs on IEEE 123, and −3 to −50 on
+the large feeders. A plane that is too low excludes nothing, so the search spent its budget. One that is too high ended the search before its first trial.
+The relaxed cost now has the trials' barrier, to first order, which needs no factorization.
+
+The table replays 392 roundings of 150 as-found feeders, and 360 of 75 feeders with N-1 rows and reserves, both of seed 5311 from 16:35. The work is the factorizations
+times the cluster count plus 250, in thousands. The loss is the net rise in $/h of the changed choices, judged by a trial at a barrier of 3e-5.
+
+| Variant | Factorizations: as found; N-1 | Work | Loss | Kept |
+|---|---|---|---|---|
+| Before | 24.7; 48.9 | 21.0; 35.9 | | |
+| Trials at a barrier of 3e-4 | 17.9; 37.9 | 15.6; 34.6 | −1; −428 | No: it failed earlier on seven feeders of one bus |
+| The converted relaxed cost | 16.7; 28.2 | 13.8; 29.9 | −1; −460 | Yes |
+| Holding stops 300 smallest gains above the relaxed merit, and is finished only if the nearest positions fail too | 22.5; 45.8 | 19.2; 32.4 | 0; 2 | Yes. An infeasible trial took 21 steps, and often twice |
+| That cutoff for the nearest positions too | 22.1; 44.3 | 19.1; 31.4 | 0; −208 | No: one feasible choice was lost |
+| Both kept changes | 14.5; 25.1 | 12.1; 26.5 | −1; −460 | |
+
+On 690 roundings of the real day, where few devices move, the factorizations fell only from 6.2 to 5.8. Compiling the planes changed no choice, and took a rounding from 7.6 to 6.3 ms, in one noisy run.
+
+Unseen seeds, 100 feeders. Both versions solved each warm forecast from the same state, which the new one had produced. They also differ in START's
+[idle power flow](../measurements/feeder-profile.md#a-second-pass). Costs include penalties and secondary costs.
+
+| Day | Pairs | Mean iterations | Factorizations per feeder | Change of cost, $/h, of 200,000 to 640,000 |
+|---|---|---|---|---|
+| Real, seed 94412 | 33 | 13.3 → 13.5 | 25.6 → 25.3 | −0.8 to +0.6 |
+| As found, seed 94411 | 40 | 15.6 → 15.3 | 42.0 → 36.6 | Median 0; 36 within 9; the others +16, +43, +64 and **+1,395** |
+
+In the two dearest pairs, an EPRI J1 took positions that had the better merit, and the run then ended at a dearer local minimum. From the old version's own states, the old
+version also ended at the dearest of them. Those 18 pairs differ by −32 to +52. Separate chains of both versions over 26 intervals differ by −2.6% to +0.05%, mostly from their cold starts.
+**The costs are therefore equal in the median, and not in each interval.**
+
 ## Open
+
+The trial that bounds the gain of holding is only an estimate once it is abandoned. Starting it from the trial of holding changed 6 of 38 gains, by −4 to +3 $/h, at 2% more factorizations, and was not kept.
+EPRI J1 takes up to 145 ms, in trials of 10 to 28 factorizations.
 
 A repeated forecast takes 12 iterations with devices against 8 without, because the solve returns to a barrier of 3e-3
 after the search even if every device is held. The [cost of a step](secondary-costs.md) has its own entry.
