@@ -123,6 +123,7 @@ Afterwards, the separator's selected inverse got parallel panels: 1.0-1.1 ms of 
 
 At b92fb43e, all 111 PGLib cases up to 3,000 buses match, with the same percentiles of iterations. `shortages --seed 94102 --max-buses 600` has the same outcomes, and the regret of seed 94101
 at 05:30 is 4.5e-9 against 4.4e-9. Ipopt found no reference at 18:00.
+On 21 look-ahead forecasts of seed 94103 with 24 feeders, as found and without N-1, both versions publish all with their plans, at the same cost to four digits. The plans take 228 iterations against 237, without their searches.
 
 | Route left | Estimate |
 |---|---|
