@@ -1,7 +1,7 @@
 """Run the campaign of partitions, failed and slow hosts with any seed and length. Requires root, iproute2 and strace.
 
     python -m benchmarks.history_campaign OUTPUT_DIR --seed 2 --rounds 5
-    python -m benchmarks.history_campaign OUTPUT_DIR --secure --sites
+    python -m benchmarks.history_campaign OUTPUT_DIR --secure 200 --sites
 
 The histories and the nodes' logs remain in OUTPUT_DIR. The exit status is 1 on a violation or a gap in the coverage.
 """
@@ -27,7 +27,7 @@ def main() -> None:
     parser.add_argument("--sites", action="store_true", help="five hosts: two sites and a witness")
     parser.add_argument("--slow", choices=list(SLOW_FAULTS), help="inject only a slow link or disk")
     parser.add_argument("--part", type=int, choices=(0, 1), help="inject half of the faults, as one test does")
-    parser.add_argument("--secure", action="store_true", help="a closed loop with N-1 security and look-ahead")
+    parser.add_argument("--secure", type=int, default=0, metavar="BUSES", help="a closed loop with N-1 and look-ahead")
     parser.add_argument("--fault", action="append", default=[], help="inject only the faults that are named")
     options = parser.parse_args()
     part = (0, 1) if options.part is None else (options.part, 2)

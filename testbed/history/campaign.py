@@ -48,7 +48,6 @@ _WORKLOAD_CLASSES = {
     "operators": workloads.OperatorWorkload,
     "study_grid": workloads.StudyWorkload,
 }
-_SECURE_WORKLOAD_CLASSES = {"forecasts": ClosedLoopWorkload}
 # Faults affect the host of the leader of one of these grids.
 _TARGET_NAMES = ("forecasts", "corrections", "retention", "tokens")
 # Garbage collection runs during the faults and the backups.
@@ -95,13 +94,13 @@ class _Client:
 
 
 class _Campaign:
-    def __init__(self, deployment: RunningDeployment, directory: Path, seed: int, is_secure: bool) -> None:
+    def __init__(self, deployment: RunningDeployment, directory: Path, seed: int, scenario: Scenario) -> None:
         self._deployment, self._directory, self._seed = deployment, directory, seed
         self._generator = random.Random(seed)
         self.faults: list[Fault] = []
         self.outages: list[tuple[float, float]] = []
         self.backups: list[Backup] = []
-        self.workloads = self._create_workloads(is_secure)
+        self.workloads = self._create_workloads(scenario)
         (self.studies,) = [each for each in self.workloads.values() if isinstance(each, workloads.StudyWorkload)]
         cycles = {name: workload.run_cycle for name, workload in self.workloads.items()} | {"backup": self._take_backup}
         self._writers = [_Client(cycle, self._derive_generator(f"{name}-delay")) for name, cycle in cycles.items()]
@@ -109,10 +108,12 @@ class _Campaign:
     def _derive_generator(self, name: str) -> random.Random:
         return random.Random(f"{self._seed}-{name}")
 
-    def _create_workloads(self, is_secure: bool) -> dict[str, workloads.Workload]:
+    def _create_workloads(self, scenario: Scenario) -> dict[str, workloads.Workload]:
+        classes, create_audit = _WORKLOAD_CLASSES, partial(LocalAudit, feeder_count=3)
+        if scenario.is_secure:
+            classes = {"forecasts": ClosedLoopWorkload}
+            create_audit = partial(SecureAudit, seed=self._seed, bus_count=scenario.secure_bus_count)
         # Generating a grid runs the OpenDSS engine, which can crash outside the main thread.
-        classes = _SECURE_WORKLOAD_CLASSES if is_secure else _WORKLOAD_CLASSES
-        create_audit = partial(SecureAudit, seed=self._seed) if is_secure else partial(LocalAudit, feeder_count=3)
         audits = (create_audit(self._deployment, self._directory / name) for name in classes)
         with ThreadPoolExecutor(_CONCURRENT_IMPORTS) as executor:
             return {
@@ -245,7 +246,7 @@ def run_campaign(directory: Path, seed: int, scenario: Scenario, round_count: in
         start_deployment(directory, host_names, settings=_SETTINGS, network=network, **options) as deployment,
         ThreadPoolExecutor(len(_WORKLOAD_CLASSES) + 1) as executor,
     ):
-        campaign = _Campaign(deployment, directory, seed, scenario.is_secure)
+        campaign = _Campaign(deployment, directory, seed, scenario)
         with campaign.run_clients():
             for _ in range(round_count):
                 campaign.inject_faults(scenario)

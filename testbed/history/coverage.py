@@ -22,14 +22,10 @@ _OUTCOMES_IN_CAMPAIGN = {
     "studies": {"status withdrawn"},
     **{name: {"resend 412"} for name in ("retention", "deletion", "tokens", "operators")},
 }
-_SECURE_OUTCOMES_IN_EACH_MINORITY_FAULT = {
-    "forecasts": {"create_token 204", "contribute 202", "revoke_token 204", "status published"}
-    | {"read_report 200", "read_series 200"},
-    "studies": {"submit 202"},
-}
+_SECURE_OUTCOMES_IN_EACH_MINORITY_FAULT = {"forecasts": {"status published", "read_report 200", "read_setpoints 200"}}
 _SECURE_OUTCOMES_IN_CAMPAIGN = {
     "forecasts": {"plan", "published correction", "contribution merged", "contribution excluded"}
-    | {"read_setpoints 304", "read_setpoints 401"},
+    | {"read_series 200", "read_setpoints 304", "read_setpoints 401"},
     "studies": {"create_batch 202", "status published"},
 }
 _REVOKED_OPERATIONS = (Operation.READ_FILE, Operation.SUBMIT, Operation.WITHDRAW)

@@ -1,7 +1,7 @@
 """The faults of a campaign. Each is a context manager that takes the deployment and the host to affect."""
 
 import itertools
-import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
@@ -91,31 +91,26 @@ def kill_host(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
 
 @contextmanager
 def disturb_nodes(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
-    """Kill or pause one node after another, on any host, so that many faults interrupt a solve."""
-    is_stopped, config = threading.Event(), deployment.config
+    """Kill and pause nodes of every role and host, one after another. The block ends after the last of them."""
     nodes = {
-        role: itertools.cycle(sorted(config.get_nodes(role), key=lambda node: node.host != host_name))
+        role: itertools.cycle(sorted(deployment.config.get_nodes(role), key=lambda node: node.host != host_name))
         for role in _NODE_FAULT_ROLES
     }
 
     def inject_faults() -> None:
-        for role, must_kill in zip(itertools.cycle(_NODE_FAULT_ROLES), itertools.cycle((True, False))):
-            if is_stopped.wait(_NODE_FAULT_GAP_SECONDS):
-                return
+        for index, role in enumerate(2 * _NODE_FAULT_ROLES):  # Their count is odd, so each is killed and paused.
+            time.sleep(_NODE_FAULT_GAP_SECONDS)
             name = next(nodes[role]).name
-            if must_kill:
-                deployment.kill_node(name)
-            else:
+            if index % 2:
                 with suspend_nodes(deployment, [name]):
-                    is_stopped.wait(_NODE_PAUSE_SECONDS)
+                    time.sleep(_NODE_PAUSE_SECONDS)
+            else:
+                deployment.kill_node(name)
             deployment.wait_until_ready(name, timeout=PROGRESS_TIMEOUT_SECONDS)
 
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(inject_faults)
-        try:
-            yield
-        finally:
-            is_stopped.set()
+        yield
     future.result()
 
 
@@ -231,8 +226,13 @@ class Scenario:
     # Campaigns with each ``part_index`` below ``part_count`` together inject every fault once.
     part_index: int = 0
     part_count: int = 1
-    is_secure: bool = False  # The workloads are then those of secure grids.
+    # With any, the only workload is a closed loop on a secure grid. From 167, a plan is screened after publication.
+    secure_bus_count: int = 0
     fault_names: tuple[str, ...] = ()  # If there are any, no other fault is injected.
+
+    @property
+    def is_secure(self) -> bool:
+        return self.secure_bus_count > 0
 
     def select_faults(self) -> dict[str, Injector]:
         if self.slow_resource:

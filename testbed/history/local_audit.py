@@ -22,11 +22,16 @@ _ENGINE_LOCK = threading.Lock()  # The OpenDSS engine is not thread-safe.
 
 
 class LocalAudit(Recorder):
-    def __init__(self, cluster, directory, table_count=2, feeder_count=8, seed=1):
+    def __init__(self, cluster, directory, table_count=2, feeder_count=8, seed=1, bus_count=30):
         self.cluster, self.grid_name = cluster, uuid.uuid4().hex
         self.grid_directory = grid_directory = directory / "grid"
         self._ca_file = cluster.directory.authority_certificate_path
-        size = {"bus_count": 30, "feeder_count": feeder_count, "node_range": (40, 120), "forecast_count": table_count}
+        size = {
+            "bus_count": bus_count,
+            "feeder_count": feeder_count,
+            "node_range": (40, 120),
+            "forecast_count": table_count,
+        }
         with _ENGINE_LOCK:
             generate_grid(grid_directory, name=self.grid_name, process_count=1, seed=seed, **size)
             self._edit_grid()
@@ -80,9 +85,9 @@ class LocalAudit(Recorder):
 class SecureAudit(LocalAudit):
     """Its grid has the features of ``add_secure_features``, and its tables have advisory intervals."""
 
-    def __init__(self, cluster, directory, seed=1):
+    def __init__(self, cluster, directory, seed=1, bus_count=30):
         self._seed = seed
-        super().__init__(cluster, directory, table_count=1, feeder_count=6, seed=seed)
+        super().__init__(cluster, directory, table_count=1, feeder_count=6, seed=seed, bus_count=bus_count)
 
     def _edit_grid(self):
         self.limits = add_secure_features(self.grid_directory)

@@ -29,6 +29,8 @@ _POWER_TOLERANCE_MW = 2e-4  # The release check's is 1e-4.
 _ENERGY_TOLERANCE = 1e-5  # Of the capacity.
 # Of the cost with its penalties. The second applies if the replay has rounded a device differently.
 _REPLAY_TOLERANCE, _ROUNDED_REPLAY_TOLERANCE = 1e-4, 1e-2
+_MAX_TAP_CHANGE, _MAX_CAPACITOR_CHANGE = 4 * 0.00625, 1.0  # The default move limits, in units of `setting`.
+_RESERVE_HOURS = 1.0
 _FALLBACK_WARNING = "without its look-ahead plan"
 _MIN_GENEROUS_DEADLINE_SECONDS = 600.0
 
@@ -131,16 +133,26 @@ def check_ramps(results: Results, limits: SecureLimits) -> Iterator[str]:
                 yield f"gen.{row} ramps from {origin_mw} to {outputs_mw[row]} MW in {result.case_id}, with {count=}"
 
 
+def check_device_moves(results: Results) -> Iterator[str]:
+    """No forecast of the workload states a device's setting."""
+    for result, previous, _ in iterate_successions(results):
+        for row, origin in zip(result.read_rows("devices"), previous.read_rows("devices"), strict=True):
+            limit = _MAX_TAP_CHANGE if row["element"].startswith("transformer.") else _MAX_CAPACITOR_CHANGE
+            if abs(row["setting"] - origin["setting"]) > limit + 1e-9:
+                yield f"{row} of {result.case_id} has moved from {origin['setting']}"
+
+
 def _advance_energy(battery: Battery, stored_kwh: float, p_kw: float, interval_count: float) -> float:
     drawn_kw = p_kw / battery.efficiency if p_kw > 0 else p_kw * battery.efficiency
     return stored_kwh - drawn_kw * interval_count * INTERVAL_SECONDS / 3600
 
 
 def check_energy(results: Results, limits: SecureLimits) -> Iterator[str]:
-    """A battery starts with the energy that its last setpoint has left, and has enough for its new setpoint."""
+    """A battery starts with the energy that its last setpoint has left, and has enough for its setpoint and award."""
     for result, previous, interval_count in iterate_successions(results):
         stated_kwh = result.get_stated_values("stored_kwh")
         states, previous_states = result.get_battery_states(), previous.get_battery_states()
+        awards_kw = {("", f"gen.{row['gen']}"): 1e3 * row["reserve_mw"] for row in result.read_rows("reserves")}
         for key, battery in limits.batteries.items():
             tolerance_kwh = _ENERGY_TOLERANCE * battery.capacity_kwh
             carried_kwh = _advance_energy(battery, *previous_states[key], interval_count)
@@ -150,6 +162,9 @@ def check_energy(results: Results, limits: SecureLimits) -> Iterator[str]:
             final_kwh = _advance_energy(battery, expected_kwh, states[key][1], 1.0)
             if not battery.floor_kwh - tolerance_kwh <= final_kwh <= battery.capacity_kwh + tolerance_kwh:
                 yield f"{key} ends {result.case_id} with {final_kwh} kWh, outside the range of {battery}"
+            usable_kwh = min(expected_kwh, final_kwh) - battery.floor_kwh
+            if awards_kw.get(key, 0.0) * _RESERVE_HOURS / battery.efficiency > usable_kwh + 2 * tolerance_kwh:
+                yield f"{key} holds {awards_kw.get(key)} kW of reserve in {result.case_id}, with {usable_kwh} kWh"
 
 
 def check_requirements(results: Results, limits: SecureLimits) -> Iterator[str]:
@@ -293,6 +308,7 @@ def iterate_secure_checks(
     studies = {key: study for key, study in studies.items() if study.submissions and "." not in key}  # No batch's.
     results, study_results = collect_results(cases, history), collect_results(studies, study_history)
     yield "contributed_limits", check_contributed_limits(results)
+    yield "device_moves", check_device_moves(results)
     yield "energy", check_energy(results, limits)
     yield "lost_intervals", check_lost_intervals(cases, studies)
     yield "origins", check_origins(results)

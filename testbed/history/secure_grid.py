@@ -99,7 +99,7 @@ def add_secure_features(directory: Path) -> SecureLimits:
         "offers.csv": "zone,element,reserve_cost_per_mwh\n"
         + "".join(f"system,gen.{row},{1 + row / 4}\n" for row in (*ramp_mw, battery_row) if row != largest_row),
         "interfaces.csv": "interface,flow_min_mw,flow_max_mw\ntie,-2000,2000\n",
-        "interface_branches.csv": "interface,element\ntie,branch.1\ntie,branch.2\n",
+        "interface_branches.csv": "interface,element,direction\ntie,branch.1,1\ntie,branch.2,-1\n",
     }
     for name, content in files.items():
         (directory / name).write_text(content)

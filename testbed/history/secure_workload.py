@@ -29,8 +29,8 @@ _SERIES_LENGTH = 12
 class ClosedLoopWorkload(StudyWorkload):
     """Builds each forecast from the last result, while an operator contributes rows and studies run.
 
-    A cycle has a merged contribution, a correction, a tight deadline, a case that leaves no result, and a contribution
-    whose token is revoked. A replay, a study or a batch runs beside them.
+    It repeats a merged contribution, a correction, a tight deadline, a case that leaves no result, and a contribution
+    whose token is revoked. A replay, a batch or a study runs beside them.
     """
 
     audit: SecureAudit
@@ -39,26 +39,21 @@ class ClosedLoopWorkload(StudyWorkload):
         super().__init__(audit, generator)
         self._interval_indices = itertools.count(len(audit.tables))
         self._studies = itertools.cycle([self._replay_result, self._run_batch, self._run_study])
+        steps = [self._submit_with_contribution, self._submit_correction, self._submit_after_revocation]
+        self._steps, self._executor = itertools.cycle(steps), ThreadPoolExecutor(1)
+        self._study = self._executor.submit(lambda: None)
         self._feeder = next(each.name for each in audit.grid.feeders if b"pvsystem.pv0" in each.circuit.ders.name)
         self._token_fields: dict[str, str] = {}
         self._latency_seconds = 1.0
         self._result = self._read_result(max(audit.published_ids))
 
     def run_cycle(self) -> None:
-        audit, generator = self.audit, self.generator
-        fields = self._token_fields = self.create_feeder_token(self._feeder)[1]
-        with ThreadPoolExecutor(1) as executor:
-            study = executor.submit(next(self._studies))
-            self._follow_case(self._submit_interval(self._contribute_rows("merged")))
-            self._follow_case(self._submit_interval(audit.allocate_correction_id()))
-            earlier_ids, case_id = [audit.allocate_case_id() for _ in range(2)], self._contribute_rows("excluded")
-            audit.retry_request(Operation.REVOKE_TOKEN, scope=fields["scope"], request={"names": [fields["scope"]]})
-            # The plan may be late, and the expiry races with the publication.
-            self._submit_interval(earlier_ids[0], self._latency_seconds * generator.uniform(0.5, 2.0))
-            time.sleep(self._latency_seconds * generator.uniform(0.0, 0.5))
-            self._lose_interval(earlier_ids[1])
-            self._follow_case(self._submit_interval(case_id))
-        study.result()
+        """Take the next steps, up to a publication. No fault waits for a study, which yields to the forecasts."""
+        if self._study.done():
+            self._study.result()
+            self._study = self._executor.submit(next(self._studies))
+        while not self._follow_case(next(self._steps)()):
+            pass
 
     def probe_gateway(self, url: str, generator: random.Random) -> None:
         """Read the latest N-1 report and a series from ``url``, and long-poll it with the newest token."""
@@ -66,14 +61,14 @@ class ClosedLoopWorkload(StudyWorkload):
         audit = self.audit
         if (latest := audit.send_request(url, Operation.READ_LATEST)).is_success:
             audit.send_request(url, Operation.READ_REPORT, latest.case_id)
-        start, _ = split_case_id(sorted(audit.published_ids)[-_SERIES_LENGTH:][0])
-        element = f"gen.{generator.choice(list(audit.limits.p_max_mw))}"
-        audit.send_request(url, Operation.READ_SERIES, forecast_time=start, element=element)
+        self._read_series(url, generator)
         audit.send_request(url, Operation.READ_SETPOINTS, is_poll=True, feeder=self._feeder, **self._token_fields)
 
     def record_read_back(self) -> None:
         """First replay each failed forecast without its advisory intervals."""
         history = self.audit.history
+        with self._executor:
+            self._study.result()
         self.audit.record_read_back()
         for case_id, case in group_cases(history.read_events()).items():
             if "failed" in case.final_statuses:
@@ -94,7 +89,27 @@ class ClosedLoopWorkload(StudyWorkload):
         self._solve_study(self.audit.tables[-1])
 
     def _run_batch(self) -> None:
-        self._complete_batch(self._submit_batch(self.audit.tables[:1]), study_index=1)
+        """Its two tables are equal. It has no timeout, because it yields to every forecast."""
+        batch_id = self._submit_batch(tables := self.audit.tables[:1])
+        self.recorder.wait_for_case(self._submit_study(f"study-{batch_id}.0001", tables[0]))
+
+    def _submit_with_contribution(self) -> Event:
+        _, self._token_fields = self.create_feeder_token(self._feeder)
+        return self._submit_interval(self._contribute_rows("merged"))
+
+    def _submit_correction(self) -> Event:
+        return self._submit_interval(self.audit.allocate_correction_id())
+
+    def _submit_after_revocation(self) -> Event:
+        """Two intervals precede that of the contribution, and may still be pending when it is submitted."""
+        audit, name = self.audit, self._token_fields["scope"]
+        earlier_ids, case_id = [audit.allocate_case_id() for _ in range(2)], self._contribute_rows("excluded")
+        audit.retry_request(Operation.REVOKE_TOKEN, scope=name, request={"names": [name]})
+        # The plan may be late, and the expiry races with the publication.
+        self._submit_interval(earlier_ids[0], self._latency_seconds * self.generator.uniform(0.5, 2.0))
+        time.sleep(self._latency_seconds * self.generator.uniform(0.0, 0.5))
+        self._lose_interval(earlier_ids[1])
+        return self._submit_interval(case_id)
 
     def _contribute_rows(self, expected_status: str) -> str:
         """Curtail the feeder's PV systems in a new interval, and return that interval's case ID."""
@@ -120,12 +135,21 @@ class ClosedLoopWorkload(StudyWorkload):
             time.sleep(self._latency_seconds * self.generator.uniform(0.5, 2.0))
             audit.retry_request(Operation.WITHDRAW, case_id)
 
-    def _follow_case(self, submission: Event) -> None:
-        if (event := self.audit.wait_for_case(submission)).case_status == "published":
-            self._latency_seconds = min(event.body["latency_seconds"], 2 * self._latency_seconds)
-            self.audit.retry_request(Operation.READ_REPORT, event.case_id)
-            self.audit.retry_request(Operation.READ_SETPOINTS, feeder=self._feeder)
-            self._result = self._read_result(event.case_id)
+    def _follow_case(self, submission: Event) -> bool:
+        """Return whether the case is published."""
+        if (event := self.audit.wait_for_case(submission)).case_status != "published":
+            return False
+        self._latency_seconds = min(event.body["latency_seconds"], 2 * self._latency_seconds)
+        self.audit.retry_request(Operation.READ_REPORT, event.case_id)
+        self.audit.retry_request(Operation.READ_SETPOINTS, feeder=self._feeder)
+        self._read_series(self.audit.failover_urls[0], self.generator)
+        self._result = self._read_result(event.case_id)
+        return True
+
+    def _read_series(self, url: str, generator: random.Random) -> None:
+        start, _ = split_case_id(sorted(self.audit.published_ids)[-_SERIES_LENGTH:][0])
+        element = f"gen.{generator.choice(list(self.audit.limits.p_max_mw))}"
+        self.audit.send_request(url, Operation.READ_SERIES, forecast_time=start, element=element)
 
     def _read_result(self, case_id: str) -> Result:
         return Result(case_id, group_cases(self.audit.read_case(case_id))[case_id], self.audit.history)
@@ -142,6 +166,7 @@ class ClosedLoopWorkload(StudyWorkload):
             for row, mw in result.get_outputs_mw().items()
             if row in limits.ramp_mw
         ]
+        loaded_row = max(limits.ramp_mw, key=result.get_outputs_mw().__getitem__)
         stored_kwh = generator.uniform(battery.floor_kwh, battery.capacity_kwh)
         choices: list[tuple[float, list[Row]]] = [
             (0.3, measurements),
@@ -151,6 +176,6 @@ class ClosedLoopWorkload(StudyWorkload):
             (0.2, [{"element": generator.choice(outages), "in_service": False}]),
             (0.3, [{"element": INTERFACE, "flow_max_mw": flow_mw - 0.5}]),
             (0.1, [{"element": ZONE, "requirement_mw": sum(limits.p_max_mw.values()) / 3}]),
-            (0.1, [{"element": "bus.*", "scale": 1.3}]),
+            (0.1, [{"element": f"gen.{loaded_row}", "in_service": False}]),  # The others may not ramp up in time.
         ]
         return [row for probability, rows in choices if generator.random() < probability for row in rows]

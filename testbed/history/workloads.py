@@ -153,13 +153,8 @@ class StudyWorkload(Workload):
         study = self._submit_study(f"study-{secrets.token_hex(8)}", self.generator.choice(tables), 600.0)
         batch_id = self._submit_batch(tables)
         self.publish_forecast()
-        self._complete_batch(batch_id, study_index=len(tables))
+        self._submit_study(f"study-{batch_id}.{len(tables):04}", tables[0])
         recorder.wait_for_case(study)
-
-    def _complete_batch(self, batch_id: str, study_index: int) -> None:
-        """Submit the batch's last study, with the table of its first, and wait for the batch's end."""
-        recorder = self.recorder
-        self._submit_study(f"study-{batch_id}.{study_index:04}", self.audit.tables[0])
         wait_until(
             lambda: recorder.retry_request(Operation.READ_BATCH, batch_id=batch_id).body.get("status") != "running",
             PROGRESS_TIMEOUT_SECONDS,

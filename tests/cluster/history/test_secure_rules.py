@@ -112,6 +112,8 @@ PLANTED_VIOLATIONS = [
     ("ramps", (LAST, "tables", "generators", 0, "p_mw"), 120.01),
     ("ramps", (LAST, "forecast", 0), {"element": "gen.1", "measured_p_mw": 105.0}),
     ("ramps", (LAST, "forecast", 0), {"element": "gen.1", "in_service": False}),
+    ("device_moves", (LAST, "tables", "devices", 0, "setting"), 3.0),
+    ("energy", (LAST, "tables", "reserves", 0), {"gen": 3, "reserve_mw": 5.0}),
     ("energy", (LAST, "tables", "batteries", 0, "stored_kwh"), 4500.0),
     ("energy", (LAST, "tables", "ders", 0, "stored_kwh"), 45.0),
     ("energy", (LAST, "tables", "ders", 0, "p_kw"), 121.0),
