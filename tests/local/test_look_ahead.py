@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from benchmarks.alternatives.early_plan import plan_between_forecasts
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table, read_result_directory
 from tdopf.local import solve
 from tdopf.local.solve import LocalSolver, solve_grid
@@ -16,7 +17,8 @@ from tdopf.local.verify import verify_result
 from tdopf.model.plan import PlanFailure, PlanFailureCause
 from tdopf.results.look_ahead import policy
 from tdopf.results.look_ahead.time_budget import TimeBudget
-from testbed.service import format_interval, run_tdopf
+from tdopf.solver.options import DEFAULT_OPTIONS
+from testbed.service import format_interval, run_tdopf, write_grid
 from tests.support.engine_results import read_grid
 from tests.support.plan_faults import LARGE_PLAN_OPTIONS
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
@@ -275,3 +277,17 @@ def test_large_plan_is_screened_between_forecasts(tmp_path, monkeypatch):
 
     # The second plan's screening finds the N-1 row of the peak, for which gen.3 then starts to ramp.
     assert list(solve_sequence(True)) == list(solve_sequence(False)) == pytest.approx([0, 0, 20], abs=2)
+
+
+def test_preliminary_solve_of_a_large_grid_has_no_search_budget(tmp_path, monkeypatch):
+    limits, solve_master = [], policy.Case.solve_master
+
+    def record_limit(case, pool, warm_start, observe_iteration, options, observe_path):
+        limits.append(options.search_work_limit)
+        return solve_master(case, pool, warm_start, observe_iteration, options, observe_path)
+
+    monkeypatch.setattr(policy.Case, "solve_master", record_limit)
+    grid = read_grid_directory(write_grid(tmp_path / "grid", "grid"))
+    solve_grid(grid, parse_rows(grid, "offset_minutes,element,scale\n5,bus.*,1.01"), process_count=1)
+    # A cold run takes about 30 iterations with 2,400 feeders, and the budget counts them.
+    assert limits[0] <= 30 * 2400 < limits[1] == DEFAULT_OPTIONS.search_work_limit

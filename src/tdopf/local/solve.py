@@ -19,7 +19,14 @@ from tdopf.model.forecast import Forecast, OverrideTable, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
 from tdopf.results.lifecycle import Case, CaseIdentity, derive_initial_state, record_elapsed_time
-from tdopf.results.look_ahead.policy import LatePlan, PathObserver, PlanState, SolvedCase, execute_case
+from tdopf.results.look_ahead.policy import (
+    LatePlan,
+    PathObserver,
+    PlanState,
+    SolvedCase,
+    choose_preliminary_options,
+    execute_case,
+)
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import load_result_kernels
@@ -129,23 +136,30 @@ class _Executor:
         return self._solver.call_shards("reduce_feeders", list(zip(overrides, bus_voltage_pu.tolist(), strict=True)))
 
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
-        return self._solve_case(case.attach_screening_pool(self.screening_pool), None, observe_path)[0]
+        options = choose_preliminary_options(self._solver.options)
+        return self._solve_case(case.attach_screening_pool(self.screening_pool), options, None, observe_path)[0]
 
     async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
         case = case.attach_screening_pool(self.screening_pool)
-        solved, node_parts, solve_seconds = self._solve_case(case, self._observe_iteration, observe_path)
+        solved, node_parts, solve_seconds = self._solve_case(
+            case, self._solver.options, self._observe_iteration, observe_path
+        )
         transmission = case.finalize_transmission(solved.master)
         result = case.assemble_result(solved.master, transmission, solved.feeder_results, solve_seconds)
         self.warm_start, self.files = solved.master.warm_start, result.join_files(node_parts)
         return solved
 
     def _solve_case(
-        self, case: Case, observe_iteration: Callable[[IterationReport], None] | None, observe_path: PathObserver | None
+        self,
+        case: Case,
+        options: SolverOptions,
+        observe_iteration: Callable[[IterationReport], None] | None,
+        observe_path: PathObserver | None,
     ) -> tuple[SolvedCase, list[bytes], float]:
         """Return the solution, the feeders' node parts, and the seconds until the master had converged."""
         solver, self.solve_id = self._solver, next(self._solver.solve_ids)
         solver.call_shards("begin_case", case.forecast.feeders)
-        master = case.solve_master(solver, solver.warm_start, observe_iteration, solver.options, observe_path)
+        master = case.solve_master(solver, solver.warm_start, observe_iteration, options, observe_path)
         solve_seconds = time.perf_counter() - self._start_time
         base_mva = case.forecast.transmission.base_mva
         finalized = solver.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, self.solve_id)

@@ -35,6 +35,7 @@ from tdopf.results.screening import ScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.solver.interface import InfeasibleError, MasterResult, SolveError
 from tdopf.solver.master.path import Outcome, SolvePath
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.solve import solve_plan
 
 logger = logging.getLogger(__name__)
@@ -43,6 +44,7 @@ T = TypeVar("T")
 
 FALLBACK_WARNING = "the case is solved without its look-ahead plan"
 _SECURITY_TIME_FACTOR = 1.5  # A secured solve is expected to take this multiple of the preliminary one's time.
+_PRELIMINARY_SEARCH_DIVISOR = 4
 _POWER_TOLERANCE_MW = 1e-2
 _WITHHOLDING_PRICE_FRACTION = 0.4  # Of the price of lost load. A plan's opportunity costs start at up to half of it.
 
@@ -104,7 +106,7 @@ class CaseExecutor(Protocol):
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> Sequence[ReducedFeeder]: ...
 
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
-        """Solve ``case``, and leave no trace of it."""
+        """Solve ``case`` with ``choose_preliminary_options``, and leave no trace of it."""
 
     async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
         """Solve and verify ``case``, or raise ``SolveError``. The result of the last call is the one to publish."""
@@ -116,6 +118,11 @@ class _NoPlanError(SolveError):
 
 class _LatePlanError(SolveError):
     pass
+
+
+def choose_preliminary_options(options: SolverOptions) -> SolverOptions:
+    """That solve only calibrates the feeders. In a large grid, its searches would take the plan's time."""
+    return replace(options, search_work_limit=options.search_work_limit // _PRELIMINARY_SEARCH_DIVISOR)
 
 
 def compute_inputs_digest(identity: CaseIdentity) -> str:

@@ -33,7 +33,7 @@ from tdopf.solver.transmission.report import build_solution
 
 _ITERATION_LIMIT = 120  # Of a run that is not the cold one.
 # Of a large plan's N-1 passes; see ``SecurityOptions``.
-_COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 0.1, 0.03
+_PASS_LIMIT, _COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 1, 0.1, 0.03
 # A warm start's barrier, per pu of the carried rows' total violation.
 _BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (0.03, 0.3)
 # Of a large secured warm or cold run, whose N-1 rows are far less accurate than these tolerances. A few of its many
@@ -181,7 +181,7 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
     security = replace(
         options.security,
         coarse_pass_limit=0,
-        final_pass_limit=0 if start == Start.WARM else _COLD_PASS_LIMIT,
+        final_pass_limit={Start.WARM: 0, Start.COLD: _COLD_PASS_LIMIT}.get(start, _PASS_LIMIT),
         unpriced_tolerance=_UNPRICED_TOLERANCE,
         final_tolerance=_UNPRICED_TOLERANCE,
         relative_gap=_RELATIVE_GAP,

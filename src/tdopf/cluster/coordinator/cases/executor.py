@@ -48,11 +48,11 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.case_status import CaseKind
 from tdopf.model.forecast import OverrideTable
 from tdopf.results.lifecycle import Case
-from tdopf.results.look_ahead.policy import LatePlan, PathObserver, SolvedCase
+from tdopf.results.look_ahead.policy import LatePlan, PathObserver, SolvedCase, choose_preliminary_options
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import AssembledResult, FeederResult, TransmissionResult
 from tdopf.solver.interface import FeederStateLostError, IterationReport, MasterResult
-from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
 logger = logging.getLogger(__name__)
 
@@ -158,7 +158,7 @@ class ClusterExecutor:
     async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
         case = case.attach_screening_pool(self.screening_pool)
         async with self._open_pool(case.forecast.feeders) as pool:
-            master = await self._solve_master(case, pool, observe_path)
+            master = await self._solve_master(case, pool, observe_path, choose_preliminary_options(DEFAULT_OPTIONS))
             task = Finalize(case.forecast.transmission.base_mva, keeps_warm_start=False, stores_nodes=False)
             return SolvedCase(master, _order_results(await pool.finalize_feeders(task, case.get_bus_voltages(master))))
 
@@ -172,7 +172,7 @@ class ClusterExecutor:
             progress.start_phase("solve")
             progress.iterations.clear()
             try:
-                master = await self._solve_master(case, pool, observe_path)
+                master = await self._solve_master(case, pool, observe_path, DEFAULT_OPTIONS)
             finally:
                 self.feeder_seconds += sum(audit.seconds or 0.0 for audit in _list_audits(pool))
             progress.start_phase("verify")
@@ -230,7 +230,7 @@ class ClusterExecutor:
         return Attempt(tag, self._model, overrides, membership, directory, settings, self._worker_errors)
 
     async def _solve_master(
-        self, case: Case, pool: ClusterFeederPool, observe_path: PathObserver | None
+        self, case: Case, pool: ClusterFeederPool, observe_path: PathObserver | None, options: SolverOptions
     ) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.
         is_warm = (
@@ -239,7 +239,7 @@ class ClusterExecutor:
         warm_start = self._warm_state.master if is_warm else None
         observe_iteration = partial(self._observe_iteration, pool)
         pool.attempts[0].scatter_setups()
-        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, DEFAULT_OPTIONS, observe_path)
+        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, options, observe_path)
         return await run_computation(solve_master, lambda: pool.is_solver_waiting)
 
     def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
