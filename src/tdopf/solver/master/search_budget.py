@@ -30,7 +30,13 @@ def follow_within_budget(
     observe: Observer | None,
     monitor: InfeasibilityMonitor | None = None,
     revise: Callable[[CoupledIterate], bool] | None = None,
-) -> None:
+    is_abandoned: Callable[[CoupledIterate], bool] = lambda _: False,
+) -> bool:
     """Like ``follow_central_path``, but the run fails when the budget is spent, which marks the result."""
-    if not follow_central_path(iterate, options, observe, monitor, lambda each: not has_search_budget(each), revise):
-        raise ConvergenceError(f"the search budget is spent after {iterate.iteration_count} iterations")
+
+    def is_interrupted(iterate: CoupledIterate) -> bool:
+        if not has_search_budget(iterate):
+            raise ConvergenceError(f"the search budget is spent after {iterate.iteration_count} iterations")
+        return is_abandoned(iterate)
+
+    return follow_central_path(iterate, options, observe, monitor, is_interrupted, revise)
