@@ -11,7 +11,7 @@ from tdopf.model.security import SecurityPolicy
 from tdopf.results.screening import SerialScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.solver.interface import FeederStateLostError
-from tdopf.solver.master.security_screening import compute_tolerated_gap
+from tdopf.solver.master.security_screening import compute_tolerated_gap, screen_iterate
 from tdopf.solver.options import DEFAULT_OPTIONS, SecurityOptions, SolverOptions
 from tests.support.solved_grid import copy_small_grid
 from tests.support.solving import RecordingPool
@@ -82,3 +82,16 @@ def test_feeders_return_to_the_published_solution_after_a_failed_pass(grid):
     np.testing.assert_array_equal(result.solution.boundary_p_mw, expected.solution.boundary_p_mw)
     for own, other in zip(pool.solvers, expected_pool.solvers, strict=True):
         np.testing.assert_allclose(own.get_warm_start(), other.get_warm_start(), rtol=1e-9)
+
+
+def test_large_pass_with_a_small_gap_continues_at_the_barrier_of_a_warm_start(grid, monkeypatch):
+    def screen_with_large_error(iterate, *arguments, **keywords):
+        screening = screen_iterate(iterate, *arguments, **keywords)
+        gap = min(screening.assessment.gap, 0.01 * iterate.compute_objective())
+        return screening._replace(assessment=screening.assessment._replace(gap=gap, largest_error_pu=1.0))
+
+    monkeypatch.setattr("tdopf.solver.master.security.screen_iterate", screen_with_large_error)
+    result, pool = solve_grid(grid, options=SolverOptions(security=replace(LATE_PASSES, exact_bus_limit=0)))
+    barriers = np.array([command.barrier for command, *_ in pool.exchanges])
+    assert any(entry.startswith("secured:converged") for entry in result.statistics.solve_path)
+    assert barriers[np.argmax(barriers < 1e-5) :].max() < 0.1

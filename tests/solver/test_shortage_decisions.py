@@ -14,11 +14,11 @@ from tdopf.solver.protocol import Reply
 TRIGGER_PRICE = DEFAULT_OPTIONS.shortage_trigger_price
 
 
-def create_iterate(price, **attributes):
+def create_iterate(price, security=None, **attributes):
     """Return an iterate of one bus with one feeder, whose price is ``price`` at a cost weight of 1."""
     return SimpleNamespace(
         master=SimpleNamespace(y=np.array([[price, 0.0]])),
-        problem=SimpleNamespace(formulation=SimpleNamespace(load=np.array([1 + 0j]))),
+        problem=SimpleNamespace(formulation=SimpleNamespace(load=np.array([1 + 0j])), security=security),
         attachment=SimpleNamespace(bus_index=np.array([0])),
         weights=ObjectiveWeights(),
         options=DEFAULT_OPTIONS,
@@ -42,6 +42,15 @@ def test_blocked_steps_lower_the_price_that_shows_a_shortage(price_fraction, bar
     monitor = ShortageMonitor()
     iterates = [create_iterate(price_fraction * TRIGGER_PRICE, barrier=barrier, length=length) for length in lengths]
     assert [monitor.suggests_shortage(iterate) for iterate in iterates] == expected
+
+
+@pytest.mark.parametrize(
+    ("has_rows", "barrier", "expected"), [(True, 1e-6, False), (True, 1e-3, True), (False, 1e-6, True)]
+)
+def test_one_late_high_price_is_no_shortage_with_security_rows(has_rows, barrier, expected):
+    monitor, prices = ShortageMonitor(), TRIGGER_PRICE * np.array([2, 0.01, 2, 2])
+    iterates = [create_iterate(price, has_rows, barrier=barrier, length=1.0) for price in prices]
+    assert [monitor.suggests_shortage(iterate) for iterate in iterates] == [expected, False, expected, True]
 
 
 @pytest.mark.parametrize(

@@ -260,6 +260,10 @@ class SecurityPasses:
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping)
         error = screening.assessment.largest_error_pu
         barrier = error * min(error / options.large_error_pu, 1.0) ** 2
+        # Feeders take long to return from a large barrier. As in a warm start, a small change of the cost needs none.
+        largest_gap = iterate.options.warm_barrier_range[0] * abs(iterate.compute_objective())
+        if len(iterate.replies) and not has_only_exact_rows(iterate) and screening.assessment.gap <= largest_gap:
+            barrier = min(barrier, iterate.options.warm_barrier)
         barrier = float(np.clip(barrier, smallest_barrier, options.largest_barrier))
         _continue_with_rows(iterate, security, barrier)
 

@@ -30,11 +30,13 @@ class ShortageMonitor:
 
     def __init__(self) -> None:
         self._lengths = deque([1.0] * _BLOCKED_STEP_COUNT, maxlen=_BLOCKED_STEP_COUNT)
+        self._was_exceeded = False
 
     def suggests_shortage(self, iterate: CoupledIterate) -> bool:
         """Record ``iterate``, and return whether one more MW of some bus's load costs far more than any offer.
 
         At a warm start's barrier, a shortage blocks the steps, so the prices rise slowly. A lower one then counts.
+        Late in a run with N-1 rows, a single step can overshoot a price, so it must be high in two iterates.
         """
         prices, load, options = iterate.master.y, iterate.problem.formulation.load, iterate.options
         self._lengths.append(iterate.length or 1.0)  # A start or a recentring has no length.
@@ -42,7 +44,10 @@ class ShortageMonitor:
         is_blocked &= options.rounding_barrier < iterate.barrier < options.shortage_barrier
         q_per_p = np.divide(load.imag, load.real, out=np.zeros(len(load)), where=load.real > 0)
         largest_price = (prices[:, 0] + q_per_p * prices[:, 1]).max() / iterate.weights.cost
-        return bool(largest_price > options.shortage_trigger_price * (_BLOCKED_PRICE_FRACTION if is_blocked else 1.0))
+        trigger_price = options.shortage_trigger_price * (_BLOCKED_PRICE_FRACTION if is_blocked else 1.0)
+        was_exceeded, self._was_exceeded = self._was_exceeded, bool(largest_price > trigger_price)
+        is_late = bool(iterate.problem.security) and iterate.barrier < options.rounding_barrier
+        return self._was_exceeded and (was_exceeded or not is_late)
 
 
 def has_surplus_prices(iterate: CoupledIterate) -> bool:
