@@ -57,6 +57,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Switches of almost no impedance](decisions/stiff-branches.md)
 - [Secondary costs](decisions/secondary-costs.md)
 - [Rounding taps and capacitors](decisions/rounding.md)
+- [The searches of the as-found night](decisions/searches-at-night.md)
 - [Explaining infeasible cases](decisions/diagnosis.md)
 - [Checking the verdict "infeasible"](decisions/false-verdicts.md)
 - [Degraded results](decisions/degraded-results.md)

@@ -1,6 +1,7 @@
 """A result is no dearer than the alternatives that its documented cost allows."""
 
 import itertools
+import json
 
 import pytest
 
@@ -8,6 +9,7 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.element_index import index_grid
+from tdopf.solver.master import holding
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.synthetic.feeder_plan import plan_feeders
 from testbed.degraded_optimality import price_solution
@@ -66,3 +68,14 @@ def test_no_device_moves_after_the_second_submission_of_a_forecast(tmp_path):
             results = [solver.solve_forecast(None) for _ in range(5)]
         step_counts = [count_device_steps(grid, *pair) for pair in itertools.pairwise(results)]
         assert not any(step_counts[1:])
+
+
+def test_comparison_with_holding_ends_early_with_the_same_result(tmp_path, monkeypatch):
+    grid = create_device_grid(tmp_path, 0)
+    abandoned = solve_grid(grid, None, process_count=1)
+    monkeypatch.setattr(holding, "_cannot_reach_cost", lambda *_, **__: False)
+    completed = solve_grid(grid, None, process_count=1)
+    assert abandoned["devices.parquet"] == completed["devices.parquet"]
+    assert compute_total_cost(abandoned) == pytest.approx(compute_total_cost(completed), rel=1e-10)
+    early_count, full_count = (json.loads(each["summary.json"])["master_iterations"] for each in (abandoned, completed))
+    assert early_count < full_count
