@@ -1,6 +1,6 @@
 """Check the rules of emergency limits and of a feeder's shed load on small seeded grids.
 
-    python -m benchmarks.stressed_feeders --seeds 0 200 [--pockets]
+    python -m benchmarks.stressed_feeders --seeds 0 200 [--pockets [--fixed-bus]]
     python -m benchmarks.stressed_feeders --release OTHER_CHECKOUT/.venv/bin/python
 
 Each seed is solved with and without its shortage, each with and without [shortage]. A variant without emergency limits
@@ -110,10 +110,10 @@ def compare_with_oracle(root, seed):
     return [f"healthy: the cost is {gap:.2e} above Ipopt's"] if gap > _COST_TOLERANCE else [], iterations
 
 
-def check_seed(seed, release, has_pocket):
+def check_seed(seed, release, has_pocket, has_fixed_bus):
     with tempfile.TemporaryDirectory() as directory:
         if has_pocket:
-            return check_rules(Path(directory), create_pocket_case(seed), release)
+            return check_rules(Path(directory), create_pocket_case(seed, has_fixed_bus=has_fixed_bus), release)
         first = check_rules(Path(directory), create_stressed_case(seed), release)
         second = compare_with_oracle(Path(directory), seed)
     return first[0] + second[0], first[1] + second[1]
@@ -124,12 +124,14 @@ def main():
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 100), metavar=("START", "END"))
     parser.add_argument("--release", help="the Python of another version, which solves each case that fails")
     parser.add_argument("--pockets", action="store_true", help="up to eight buses with distant congestion; no Ipopt")
+    parser.add_argument("--fixed-bus", action="store_true", help="the pockets' network has a bus at its voltage limits")
     parser.add_argument("--processes", type=int)
     arguments, iterations, failure_count = parser.parse_args(), [], 0
     load_kernels()
     with ProcessPoolExecutor(arguments.processes) as executor:
         seeds = range(*arguments.seeds)
-        results = executor.map(partial(check_seed, release=arguments.release, has_pocket=arguments.pockets), seeds)
+        options = {"release": arguments.release, "has_pocket": arguments.pockets, "has_fixed_bus": arguments.fixed_bus}
+        results = executor.map(partial(check_seed, **options), seeds)
         for seed, (findings, counts) in zip(seeds, results, strict=True):
             iterations, failure_count = iterations + counts, failure_count + bool(findings)
             for finding in findings:

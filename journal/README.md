@@ -70,6 +70,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A shortage took feeders beyond their emergency limits](decisions/emergency-limits-as-constraints.md)
 - [A feeder sheds its own load, and a short bus bounds its excesses](decisions/feeder-load-shedding.md)
 - [Restarts within a solve](decisions/restarts-within-a-solve.md)
+- [Distant shortages](decisions/distant-shortages.md)
 - [Decisions in the feeders instead of further runs](decisions/local-decisions.md)
 - [Deleting the ladder of stages](decisions/deleting-the-ladder.md)
 - [Screening every outage in SIMD lanes](decisions/fast-screening.md)

@@ -55,6 +55,7 @@ class PocketCase:
     generator_mvar: dict[int, float]  # By bus number. Only bus 1 has much active power.
     branches: list[tuple[int, int, float, float]]  # Two bus numbers, the resistance and the reactance.
     rating_mva: float
+    has_fixed_bus: bool = False  # A remote generator holds 1 pu, as some bus of a large network is at a limit.
 
     def write_grid(self, directory, *, is_short, **settings):
         """Unless ``is_short``, the pocket's branch is unlimited."""
@@ -73,6 +74,11 @@ class PocketCase:
             ],
             "gencost": ["2 0 0 2 30 0"] * len(generators),
         }
+        if self.has_fixed_bus:
+            tables["bus"].append(f"{pocket + 1} 1 0 0 0 0 1 1 0 138 1 1 1")
+            tables["gen"].append(f"{pocket + 1} 0 0 100 -100 1 100 1 0 0")
+            tables["branch"].append(f"1 {pocket + 1} 0.01 0.3 0 0 0 0 0 0 1 -360 360")
+            tables["gencost"].append("2 0 0 2 30 0")
         network = "".join(f"mpc.{name} = [{'; '.join(rows)}];\n" for name, rows in tables.items())
         return _write_case(directory, f"mpc.version = '2';\nmpc.baseMVA = 100;\n{network}", self, settings)
 
@@ -88,7 +94,7 @@ def _write_case(directory, network, case, settings):
     return directory
 
 
-def create_pocket_case(seed):
+def create_pocket_case(seed, *, has_fixed_bus=False):
     rng = np.random.default_rng(seed)
     bus_count = int(rng.integers(4, 9))
     further_generators = [bus for bus in range(2, bus_count) if rng.random() < 0.2]
@@ -104,7 +110,7 @@ def create_pocket_case(seed):
     models = [_format_feeder(rng, load_mw, is_healthy=False) for load_mw in feeder_mw[:-1]]
     models.append(_format_feeder(rng, feeder_mw[-1], is_healthy=True).replace("model=1", "model=2"))
     rating_mva = round(rng.uniform(0.75, 1.0) * (bus_mw[-1] + feeder_mw[-1]), 2)
-    return PocketCase(models, buses, feeder_mw, bus_mw, generator_mvar, branches, rating_mva)
+    return PocketCase(models, buses, feeder_mw, bus_mw, generator_mvar, branches, rating_mva, has_fixed_bus)
 
 
 def create_stressed_case(seed, *, is_healthy=False):

@@ -85,7 +85,7 @@ PGLib: 198 of 198. The real day and the as-found day on RTS-GMLC, with 100 feede
 
 ## Open
 
-- **A distant shortage still deepens an excess** if some bus of its island is at a voltage limit, as is usual in a large network. Of the eight unseen pockets, the worst went from within its limit to 3.8% beyond it; we did not check which of them only reach their excess at 1 pu.
+- **A distant shortage still deepened an excess** if some bus of its island is at a voltage limit, as is usual in a large network. That is [mostly fixed](distant-shortages.md). Of the eight unseen pockets, the worst went from within its limit to 3.8% beyond it; we did not check which of them only reach their excess at 1 pu.
 - **A concave shed fraction has two minima.** Seeds 61043, 61083 and 61094 leave a small feeder of constant impedance unshed, for 0.03-0.14% more than Ipopt's cost. The fraction can also alternate:
   seed 61076 does not converge, as before, and seed 196 needs `tightened` and sheds 0.26 MW, where it shed none before.
 - **Rounding assumes fixed prices.** The feeder that holds its tap still sheds 0.37 MW where a move needs 0.13. Variants gave 0.13 to 0.37 by chance.

@@ -105,7 +105,7 @@ def test_shedding_starts_continues_and_ends_from_warm_starts(tmp_path):
     assert 0 < amounts_mw[1] == pytest.approx(amounts_mw[3], rel=1e-4) and amounts_mw[1] < amounts_mw[2] < 0.05
 
 
-@pytest.mark.parametrize("seed", [4, 10, 12, 29, 40, 50, 56, 78, 188, 1093, 3042])
+@pytest.mark.parametrize("seed", [4, 10, 12, 29, 40, 50, 56, 78, 188, 1031, 1093, 3042])
 def test_price_of_an_excess_buys_no_shedding(tmp_path, seed):
     """Each grid has ample generation, and shed load would cost less than the excess that it relieves."""
     case = create_stressed_case(seed)
@@ -129,6 +129,7 @@ def solve_ample_case(directory, seed, **settings):
 def test_load_is_shed_without_a_shortage_only_if_that_saves_money(tmp_path, seed):
     cost, shed_mw = solve_ample_case(tmp_path / "priced", seed, shortage={})
     assert not shed_mw or cost < solve_ample_case(tmp_path / "plain", seed)[0]
+    assert shed_mw < 0.001  # At seed 1044, 0.2 kW cost 2 $/h, and permit a bus voltage that saves 14 $/h of generation.
 
 
 def test_feeder_with_an_unavoidable_undervoltage_sheds_if_it_is_the_only_load(tmp_path):

@@ -23,6 +23,7 @@ from tests.solver.test_emergency_bounds import (
     solve_load,
 )
 from tests.solver.test_excess_prices import read_rows
+from tests.support.known_failures import mark_known_failure
 
 
 @pytest.mark.parametrize("settings", SHORTAGES[:2])
@@ -98,19 +99,35 @@ def test_congestion_does_not_deepen_an_undervoltage_upstream_of_it(tmp_path):
         solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
 
 
-def solve_pocket_case(directory, seed, **settings):
+def solve_pocket_case(directory, seed, has_fixed_bus=False, **settings):
     """Return the lowest voltage of any feeder."""
-    create_pocket_case(seed).write_grid(directory, emergency_limits=EMERGENCY_LIMITS, **settings)
+    create_pocket_case(seed, has_fixed_bus=has_fixed_bus).write_grid(
+        directory, emergency_limits=EMERGENCY_LIMITS, **settings
+    )
     files = solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
     return find_worst_row(files, "voltage_min")["value"]
 
 
-@pytest.mark.parametrize("seed", [100003, 100008, 100025, 100035, 100052, 100077])
+ABOVE_NOMINAL_SEED = pytest.param(28, marks=mark_known_failure("the bound is the feeder's excess at 1 pu"))
+
+
+@pytest.mark.parametrize("seed", [100003, 100008, 100025, 100035, 100052, 100077, ABOVE_NOMINAL_SEED])
 def test_distant_congestion_does_not_deepen_an_undervoltage(tmp_path, seed):
     """The weak feeder is two to five branches from the pocket, whose load would fall with all voltages."""
     ordinary_pu = solve_pocket_case(tmp_path / "ample", seed, is_short=False)
     lowest_pu = solve_pocket_case(tmp_path / "short", seed, is_short=True, shortage={})
     assert lowest_pu > min(ordinary_pu, EMERGENCY_LIMITS["voltage_min_pu"]) - 2 * ALLOWANCE_MARGIN_PU
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [58, 69, 81, 118, pytest.param(29, marks=mark_known_failure("a small generator regulates the pocket's neighbour"))],
+)
+def test_distant_congestion_does_not_deepen_an_undervoltage_while_a_bus_is_at_its_limit(tmp_path, seed):
+    """The island's voltages cannot rise together, but those between the weak feeder and the pocket can."""
+    ordinary_pu = solve_pocket_case(tmp_path / "ample", seed, has_fixed_bus=True, is_short=False)
+    lowest_pu = solve_pocket_case(tmp_path / "short", seed, has_fixed_bus=True, is_short=True, shortage={})
+    assert lowest_pu > ordinary_pu - 2 * ALLOWANCE_MARGIN_PU
 
 
 @pytest.mark.parametrize("seed", [100001, 100034])

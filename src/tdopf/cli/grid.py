@@ -53,6 +53,7 @@ def check_directory(
     """Find the feeders whose limits cannot hold. Needs no cluster.
 
     Prints the limits that would admit each one and what was not checked. Exits with 1 if there is such a feeder.
+    With [emergency_limits], any excess is permitted, so only the feeders' power flows are checked.
     """
     from tdopf.formats.forecast.reader import read_forecast
     from tdopf.local.check import check_grid, list_unchecked_conditions

@@ -60,6 +60,14 @@ def label_ac_islands(point: MasterPoint) -> IntegerArray:
     return label_islands(replace(point.problem.network, dc_lines=None))
 
 
+def build_admittance_laplacian(point: MasterPoint) -> sparse.csr_array:
+    """Return the bus admittance matrix without its shunts."""
+    model, bus_count = point.formulation, point.problem.bus_count
+    near, far = model.terminal_bus, model.terminal_bus.reshape(-1, 2)[:, ::-1].ravel()
+    mutual = sparse.csr_array((model.mutual_admittance.conj(), (near, far)), (bus_count, bus_count))
+    return mutual - sparse.diags_array(mutual.sum(axis=1))
+
+
 def _list_source_buses(point: MasterPoint) -> IntegerArray:
     """Return the bus of each generator and converter that can deliver power."""
     model = point.formulation
@@ -96,15 +104,13 @@ def _compute_scarcity_prices(point: MasterPoint) -> FloatArray:
     The branches' part follows from the power flow linearized at equal voltages. The other is the mean of the rest at
     the generators of the AC island, plus the lowest price of their Q.
     """
-    model, buses, bus_count = point.formulation, point.problem.network.buses, point.problem.bus_count
+    buses, bus_count = point.problem.network.buses, point.problem.bus_count
     gradient = np.zeros(len(point.iterate.x))
     for family, rows in point.constraints:
         if not isinstance(family, Bounds | ReactiveLimits):
             family.subtract_gradient(point.state, point.iterate.z[rows], gradient)
     by_angle, by_voltage = gradient[: 2 * bus_count].reshape(-1, 2).T
-    near, far = model.terminal_bus, model.terminal_bus.reshape(-1, 2)[:, ::-1].ravel()
-    mutual = sparse.csr_array((model.mutual_admittance.conj(), (near, far)), (bus_count, bus_count))
-    laplacian = mutual - sparse.diags_array(mutual.sum(axis=1))
+    laplacian = build_admittance_laplacian(point)
     congestion, free = np.zeros(bus_count), np.flatnonzero(buses.in_service & ~buses.is_reference)
     congestion[free] = -spsolve(laplacian[free][:, free].tocsc(), (by_voltage - 1j * by_angle)[free]).real
     island, sources, prices = label_ac_islands(point), _list_source_buses(point), point.iterate.y

@@ -19,6 +19,7 @@ from tdopf.solver.master.short_buses import (
     label_ac_islands,
 )
 from tdopf.solver.master.termination import is_nearly_solved
+from tdopf.solver.master.voltage_shifts import estimate_voltage_shifts
 from tdopf.solver.protocol import NO_SHEDDING, Reply
 from tdopf.solver.transmission.formulation import get_generator_entries
 
@@ -123,14 +124,14 @@ def _extend_supply_voltages(
 ) -> FloatArray | None:
     """Return ``supply_voltages`` that cover the buses ``is_short``, or None unless an excess needs that.
 
-    They cover the whole island of such a bus if an excess elsewhere in it is deepened.
+    If an excess elsewhere is deepened, they also cover every bus of their islands that has left its supply voltage.
     """
     bus_index, is_unbounded = iterate.attachment.bus_index, iterate.supply_voltages <= 0
     supply = _estimate_supply_voltages(iterate, is_short)
-    is_deepened, has_moved = is_unbounded & _find_deepened_feeders(iterate, supply), np.zeros_like(is_short)
-    has_moved[bus_index[is_deepened & ~is_short[bus_index]]] = True
-    is_covered = is_short | _extend_to_islands(iterate, is_short) & _extend_to_islands(iterate, has_moved)
-    is_added = is_unbounded & is_covered[bus_index]
+    is_deepened, is_added = _find_deepened_feeders(iterate, supply), is_unbounded & is_short[bus_index]
+    if (is_unbounded & is_deepened & ~is_added).any():
+        has_moved = abs(supply - iterate.master.voltage[bus_index]) > ALLOWANCE_MARGIN_PU
+        is_added |= is_unbounded & has_moved & _extend_to_islands(iterate, is_short)[bus_index]
     is_needed = (is_added & (is_deepened | is_suspected)).any()
     return np.where(is_added, supply, iterate.supply_voltages) if is_needed else None
 
@@ -151,8 +152,8 @@ def _estimate_supply_voltages(iterate: CoupledIterate, is_short: BoolArray) -> F
     """Return the nominal voltage for each feeder, unless the network can certainly give more, or certainly less.
 
     All voltages of an island can rise together until a bus or a feeder's window limits them, and none by more than
-    the largest headroom of a bus whose generator can regulate it. A bus that is not short gets the nearest
-    voltage that it can certainly have, because a voltage drop is no shortage.
+    the largest headroom of a bus whose generator can regulate it. A voltage drop is no shortage, so a bus that is not
+    short gets the nearest voltage that it has if its island moves, or only the area around the short buses.
     """
     buses, voltage, bus_index = iterate.problem.network.buses, iterate.master.voltage, iterate.attachment.bus_index
     island, energised = label_ac_islands(iterate.point), np.flatnonzero(buses.in_service)
@@ -180,4 +181,13 @@ def _estimate_supply_voltages(iterate: CoupledIterate, is_short: BoolArray) -> F
     supply[high] = np.maximum(supply.clip(max=_NOMINAL_PU), lowest)[high]
     supply = supply.clip(max=lowest.clip(OrdinaryVoltages().highest)).clip(buses.voltage_min_pu, buses.voltage_max_pu)
     reachable = supply.clip(voltage - reduce_by_island(np.minimum, 1.0, free_fall.clip(0), energised), certain)
+    is_deepened = (iterate.supply_voltages <= 0) & _find_deepened_feeders(iterate, supply[bus_index])
+    for sign, room in ((1, free_rise), (-1, free_fall)):
+        # An overload can rise or fall with the voltage, which only the feeder's gradient shows.
+        is_relieved = is_low | is_high | (sign * iterate.replies[:, Reply.GRADIENT_V] < 0)
+        is_waiting = ~is_short & (sign * (supply - reachable) > ALLOWANCE_MARGIN_PU)
+        is_waiting &= np.bincount(bus_index[is_deepened & is_relieved], minlength=len(voltage)) > 0
+        if is_waiting.any():
+            shifted = voltage + sign * estimate_voltage_shifts(iterate, is_short, is_waiting, room, sign)
+            reachable = np.median([reachable, shifted, supply], axis=0)  # Toward the supply voltage, and not beyond it.
     return np.where(is_short, supply, reachable)[bus_index]
