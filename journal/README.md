@@ -79,6 +79,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Fewer N-1 passes, and right prices](decisions/fewer-security-passes.md)
 - [From a forecast's advisory intervals to the published result](decisions/look-ahead-policy.md)
 - [The solver of a look-ahead plan](decisions/plan-solver.md)
+- [The plan's share of the secure day's latency](decisions/plan-latency.md)
 - [Crossing to the night's other minimum](decisions/plan-night-crossing.md)
 - [Reserves and interfaces](decisions/reserves-and-interfaces.md)
 - [Batteries' separate offers, and transmission batteries](decisions/battery-offers.md)

@@ -89,6 +89,8 @@ and then makes at most two passes, of which a deadline keeps the best.
 | N-1, warm at 19:05-19:15, two of three with a search | 13-18 | 5.5-9.3; 10-12 |
 | N-1, warm at 02:05-02:15, two of three with a search | 7-8 | 3.2-4.1; 8 |
 
+[Later changes](plan-latency.md) replaced these tolerances, directions and passes of a large secured plan.
+
 **Intervals on several machines were not built.** A secured plan makes about 600 triangular solves and 40 factorizations, each followed by a sum over all intervals.
 That is 640 round trips, which at 0.5 ms cost 0.3 s. By estimate, they could divide the serial 30% by the interval count, and so save about 1 s for one hour and 2 s for four.
 The screenings, which take more CPU time than the run, are spread over the workers already.
