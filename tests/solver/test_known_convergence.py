@@ -8,6 +8,7 @@ from tdopf.results.pipeline import VerificationError
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.synthetic.generate import generate_grid
 from testbed.grids import write_grid_directory
+from testbed.stressed_feeders import EMERGENCY_LIMITS, create_stressed_case
 from tests.solver.test_degraded_results import STIFF_TRANSMISSION
 from tests.solver.test_discrete_controls import write_regulator_chain
 from tests.solver.test_edge_of_feasibility import solve_verified_network, solve_with_voltage_minimum
@@ -60,3 +61,11 @@ def test_rated_branch_of_almost_no_impedance_has_a_result():
     for index in range(8):
         values = {"reactance_pu": 1e-11, "resistance_pu": 0, "charging_pu": 0}
         solve_verified_network(update_rows(create_network(), "branches", index, **values))
+
+
+@mark_known_failure("no run converges on a grid of three buses and four feeders", ConvergenceError)
+def test_stressed_feeders_are_published(tmp_path):
+    for seed, settings in ((170, {"is_short": False}), (61076, {"is_short": True, "shortage": {}})):
+        case = create_stressed_case(seed)
+        directory = case.write_grid(tmp_path / str(seed), emergency_limits=EMERGENCY_LIMITS, **settings)
+        assert solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
