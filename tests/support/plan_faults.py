@@ -5,6 +5,7 @@ import time
 from dataclasses import replace
 from functools import partial
 
+from tdopf.cluster.catalog import transitions
 from tdopf.cluster.coordinator.cases.executor import ClusterExecutor
 from tdopf.results.look_ahead import policy
 from tdopf.solver.options import SecurityOptions
@@ -12,6 +13,7 @@ from tdopf.solver.plan.solve import PLAN_OPTIONS
 
 FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE = "plan failure", "plan pause", "plan started"
 TIMEOUT_SWITCH = "plan timeout"  # The case's time for its plan ends as soon as the plan starts.
+INTERRUPTED_SWITCH = "case interrupted"  # Two coordinators have started each case before.
 # A plan is secured as in a large network, and its screening after publication pauses or fails.
 LARGE_SWITCH, SCREENING_PAUSE_SWITCH, SCREENING_FAILURE_SWITCH = "plan large", "screening pause", "screening failure"
 LARGE_PLAN_OPTIONS = replace(PLAN_OPTIONS, security=SecurityOptions(exact_bus_limit=0))
@@ -19,6 +21,7 @@ LARGE_PLAN_OPTIONS = replace(PLAN_OPTIONS, security=SecurityOptions(exact_bus_li
 
 def install_plan_faults(switch_directory):
     solve_plan, limit_time, expirations = policy.solve_plan, ClusterExecutor.limit_time, []
+    count_interruptions = transitions.count_interruptions
 
     def solve_with_faults(*arguments, **options):
         if (switch_directory / FAILURE_SWITCH).exists():
@@ -46,4 +49,8 @@ def install_plan_faults(switch_directory):
             expirations.append(partial(loop.call_soon_threadsafe, timeout.reschedule, loop.time()))
         return timeout
 
+    def count_interruptions_with_faults(case):
+        return 2 if (switch_directory / INTERRUPTED_SWITCH).exists() else count_interruptions(case)
+
+    transitions.count_interruptions = count_interruptions_with_faults
     policy.solve_plan, ClusterExecutor.limit_time = solve_with_faults, limit_time_with_faults

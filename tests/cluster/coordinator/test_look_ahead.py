@@ -125,6 +125,15 @@ def test_case_does_not_wait_for_a_late_plan_and_the_next_one_starts_from_it(clie
     )
 
 
+def test_interruptions_drop_the_plan_of_a_study_but_not_in_a_batch(client, grid, switch_directory):
+    with activate_switch(switch_directory, plan_faults.INTERRUPTED_SWITCH):
+        study = wait_for_result(client, client.submit_study(grid, TABLE.encode(), deadline=300))
+        batch = client.wait_for_batch(client.submit_batch(grid, [TABLE.encode()]))
+    (row,) = client.get_batch_summary(grid, batch.batch_id)
+    assert study.summary.look_ahead_minutes == 0
+    assert client.get_result(grid, row.case_id).summary.look_ahead_minutes == 25
+
+
 def test_new_leader_repeats_the_plan_of_a_killed_one(cluster, client, grid, switch_directory):
     first = wait_for_result(client, submit_table(client, grid, 0))
     wait_until_replicated(cluster, grid)

@@ -151,7 +151,8 @@ class CaseRunner:
         now = CLUSTER_CLOCK.get_time()
         remaining_seconds = min(case.received_at - now, 0.0) + case.deadline_seconds
         seconds = compute_attempt_timeout(self._grid, case, now) or remaining_seconds
-        budget = TimeBudget(seconds, transitions.count_interruptions(case))
+        # Equal tables of a batch give equal results, so neither a fault nor the clock may drop their plans.
+        budget = TimeBudget() if must_start_cold(case) else TimeBudget(seconds, transitions.count_interruptions(case))
         with closing(executor):
             plan_state = await execute_case(
                 executor, model.index, loaded.forecast, initial_state, identity, previous, budget
