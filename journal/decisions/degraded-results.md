@@ -177,3 +177,45 @@ Each has three degraded intervals, unless stated. Every published result passed 
 
 The failure of seed 12 came from limits found at fixed bus voltages that the network could not hold. 0e6566a revises them in
 the whole network; that interval was not run again.
+
+## The rules at 12b0ed2e
+
+No price takes a feeder beyond an emergency limit that it can meet by itself. A feeder *by itself* has a bus voltage of 1 pu, or
+the nearest that its bus permits. Its draw and its controls cost nothing, its devices keep their move limits, and it minimizes the cost of
+its excesses. There every voltage counts as 1 MW, and an emergency excess adds ten times the price, with eight times the discount.
+
+There are three kinds of limit: lower voltage, upper voltage and current. Those kinds that the feeder meets by itself are constraints. Under
+[`[shortage]`](../../docs/reference/shortages.md), the feeder sheds its own load if that is the cheapest way to meet them. The other kinds are *unavoidable*:
+
+| The feeder's bus | An unavoidable voltage excess | An unavoidable overload |
+|---|---|---|
+| Is not short | Has ten times the normal price with eight times the discount, and at least that of a feeder of 0.5 MW. In a run that may shed load, even a first excess has the normal limits' largest discount. Taps and capacitors take their positions of the feeder by itself if those give an excess that is smaller by 0.002 pu | Is bounded by the feeder's own currents at any bus voltage within the bus's limits. If it exceeds no other kind, and its controls could lower the largest overload, none may be larger than that one |
+| Is short | Is bounded by the feeder's largest one by itself at the supply voltage, plus 0.002 pu | The same, plus 1% |
+
+A bus is *short* if generation and branch limits alone give it a price above 1.2 times the highest offer; a lack of reactive power at all generators counts.
+Its neighbours count too, and so does a bus at 80% of the price of lost load. A voltage drop in the network is no shortage, so it can deepen an unavoidable excess.
+If the rest of a short bus's island has left its supply voltage too, it gets the same bounds, at the nearest voltage that it can have when the whole island moves, or only the generators around the short buses.
+The latter applies where the short buses gain at least 30 $/h from a change of 0.01 pu.
+From four times the marginal offer of a merit-order dispatch, the solver tries the same bounds, and keeps them unless they fail or shed more than the deeper excess saved.
+
+The *supply voltage* is 1 pu, unless the network can certainly give more, up to 1.05 pu, or certainly less. It can give the bus's voltage plus the smallest distance of
+any bus from a limit, or of a feeder from a limit that it reaches above 1 pu, and no more than that voltage plus the largest distance of a regulating generator's bus. A bus whose unavoidable overvoltages affect more load than its undervoltages has at most 1 pu, if it can reach that.
+An overvoltage or an overload may always be as large as at 1 pu.
+
+### The release check
+
+The verifier alone decides what is degraded. It measures each excess from the published rows, and writes the table and
+the summary's fields. `max_limit_violation_pu` omits the listed excesses. `tdopf verify` repeats this, and refuses a
+result that omits or misstates an excess.
+
+For a feeder that exceeds an emergency limit, it also solves the power flow at a bus voltage of 1 pu, with idle DERs and the present device settings. If every
+emergency limit holds there, by 0.005 pu and 2%, the result is refused. So is an undervoltage that is 0.01 pu deeper than there, at a bus that sheds load and can certainly have 1.03 pu.
+It does not repeat the optimization, so it checks no other bound, nor a bus whose limits exclude 1 pu.
+
+### Limits
+
+- While hundreds of feeders are degraded and the transmission network is congested, a solve can take [ten times its usual iterations](../measurements/headline-measurements.md); that was measured with priced emergency limits and one price for every feeder.
+- At a bus that is not short, an unavoidable excess follows the bus's voltage. A redispatch or a neighbour's limit can deepen it. So can a distant shortage, if a small generator regulates a bus in between.
+- In a large network, some bus or feeder is usually at a limit, so the supply voltage is 1 pu or the bus's own. A shortage can then take a feeder that meets its limits only above 1 pu to its excess at 1 pu.
+- A feeder that meets its emergency limits at 1 pu keeps them even where the network cannot supply enough voltage. Without `[shortage]`, that case is `infeasible`.
+- A verdict's deficit assumes fractional taps and capacitors. With whole positions, up to the effect of one more step must be shed.

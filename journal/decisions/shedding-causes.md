@@ -31,3 +31,10 @@ Ten PGLib networks of 73-10,000 buses under the six stresses of `testbed/shortag
 
 No second solve has confirmed these causes. The tests cover each on a 12-bus network in which one limit is tightened. The whole assembly took at most
 63 ms of CPU, at 2,869 buses; it factorizes only if spare generation dominates, which no larger case had.
+
+## The rule at 12b0ed2e
+
+Several causes can act together, and each row names the largest. An island's shed load is set against its spare
+generation first, then against what ramps and offers withhold; the rest is a lack of capacity. If spare generation
+dominates, the cause is `congestion` where branch limits explain at least half of the price difference between that
+generation and the load, or where [ratings after outages](../../docs/reference/security.md) bind and a Mvar is worth less than half of the lost-load price. Otherwise it is `voltage`.
