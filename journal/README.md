@@ -77,6 +77,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Preventive N-1 rows in the master](decisions/security-rows.md)
 - [The release check of N-1 security](decisions/security-release-check.md)
 - [Fewer N-1 passes, and right prices](decisions/fewer-security-passes.md)
+- [The time of a secured interval](decisions/secure-interval-speed.md)
 - [From a forecast's advisory intervals to the published result](decisions/look-ahead-policy.md)
 - [The solver of a look-ahead plan](decisions/plan-solver.md)
 - [The plan's share of the secure day's latency](decisions/plan-latency.md)

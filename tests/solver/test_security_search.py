@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from benchmarks.security import read_case, scale_loads
 from tdopf.model.screening import OutageTable
 from tdopf.model.security import SecurityPolicy
 from tdopf.solver.master import security
@@ -118,3 +119,18 @@ def test_plain_barrier_makes_the_collapses_of_the_plain_optimum_the_tolerated_on
         options = SolverOptions(security=replace(LARGE_NETWORK.security, plain_barrier=plain_barrier))
         result = solve_secured(network, policy, options=options)[0]
         assert result.solution.security_rows.has_reactive_reserve == has_reserve
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm solve never sees its plain optimum")
+def test_warm_results_have_no_more_collapses_than_their_plain_optima():
+    """Several of these intervals have more, so the outcome does not depend on one solve's rounding errors."""
+    (original, policy), rng, warm_start = read_case("179_goc"), np.random.default_rng(93811), None
+    for index in range(8):
+        noise = 1 + 0.01 * rng.standard_normal(len(original.buses.number)) * (index > 0)
+        network = scale_loads(original, (1 - 0.005 * index) * noise)
+        result = solve_secured(network, policy, warm_start)[0]
+        secured, plain = (
+            evaluate_security(network, policy, each.solution) for each in (result, solve_transmission(network))
+        )
+        assert secured.collapse_count <= plain.collapse_count
+        warm_start = result.warm_start

@@ -1,0 +1,89 @@
+# The time of a secured interval
+
+**Problem.** At full scale, [a screening took 24 core-seconds, `reduce` 42, and rounding twice its usual time](../measurements/time-breakdown.md). A secured run also needed more iterations than a plain one.
+
+Unless stated, the figures are of `real_day --as-found --security --reserves --interfaces --local --feeders 200 --case case10192_epigrids --seed 5311`, one run each.
+To save time, the runs that count iterations screened only about 130 outages near a limit. The machine had a load of 25-80 on 32 cores, so equal runs differed up to twofold in CPU time.
+Nothing here was measured at full scale.
+
+## Iterations
+
+**The cost weight** (40bd6a3f). A secured run had a weight of 0.03, at which an overload costs 60. With priced limits, a plain run has 0.1, and the feeders' barriers were chosen for that.
+This also was the cause of the slow rounding: 1,560 trials per interval, against 820 without N-1. A weight of 0.1 alone gave 740, and trials at a barrier of 3e-4 alone 570. A rounding barrier of 1e-4 gave 1,640.
+315aff90 then removed most trials at any weight.
+
+| Warm intervals | Mean iterations; rounds at 0.03 | At 0.1 | Mean cost with penalties |
+|---|---|---|---|
+| 7:05-7:55 | 16.0; 19.3 | 14.1; 17.1 | −0.001% |
+| 14:05-14:55 | 22.6; 27.5 | 15.7; 18.9 | −0.007% |
+| 16:35-17:00, with a trip | 20.0; 25.5 | 17.7; 21.2 | +0.05% |
+
+A shortage has a weight of 0.01 either way. Without feeders, `benchmarks.security intervals --count 6 --seed 3802` gave these warm medians at 0.03 and at 0.1: `2312_goc` 23 and 15, `2742_goc` 11 and 8,
+`2746wp_k` 16 and 15, and `3022_goc` 60 and 71. But at 0.1 the rows at a collapsed outage no longer held its voltages in a test, for a cause that was not found. So only a grid with priced limits has the larger weight, and no plan has it.
+
+| Further change | Evidence | Its own gain |
+|---|---|---|
+| An early screening tolerates the gap of 15 iterations (40bd6a3f) | At iteration 2, the tolerance was a fifth of the final one, and three intervals of 22 repeated that screening | One screening at 7:05 and at 14:05. Iterations are within their noise |
+| A pass whose gap is within 5% of the cost continues at 1e-3 (514000ce) | At 14:45, one new excess of 14 MVA restarted every feeder at 0.14 | 11 iterations instead of 18, in that one pass |
+| A late price must suggest a shortage twice in a row (514000ce) | At 7:40, one step at a barrier of 1e-6 overshot 5,000 $/MWh, and the run restarted at 0.1 | 16 iterations instead of 38, in that one interval |
+
+**A lost worker could change a result** (fc849c3c). The tolerated gap grows with the solve's iterations, and counted those of a lost run. The test of a lost state showed it only at another weight.
+
+## The screening
+
+Setup was a wrong guess: it is 85 of the 670 ms that one of 32 workers needs. The passes over the 2.6 MB of voltages wait for memory, and the release check with its copy was 43%.
+
+| Change | CPU ms per call, before; after |
+|---|---|
+| The release check in SIMD lanes (cd6c4ed1), per 16 states | 4.9; 2.3 |
+| Its far voltages are prefetched (6acf8496). Half of this network's branches join buses more than 3,000 rows apart | 1.6; 1.3 in the balances, alternating |
+| Finished lanes are copied in the solver's order (6acf8496) | 0.91; 0.44, alternating |
+| Rejected: the check's buses in depth-first order | 2.5; 1.9 in the balances, but 0.85; 1.9 in the transposition |
+
+On every outage of `10000_goc` and `9241_pegase`, the check's errors and limits equal the earlier ones within 4e-11.
+
+Six alternating shards of 791859b1 and 514000ce on one core, at a load of 30-60, in CPU ms per outage without a point's setup:
+
+| Network | With the release check: before | After | Without it |
+|---|---|---|---|
+| The secure day's | 1.31 (1.12-1.61) | 1.08 (0.90-1.25) | 0.72 |
+| `10000_goc` | 2.05 (1.57-2.43) | 1.78 (1.27-2.18) | 1.37 |
+| `9241_pegase` | 1.11 (0.90-1.31) | 0.98 (0.77-1.14) | 0.69 |
+
+The gain is 12-18%. That load slowed the unchanged part by 1.4-2.5 times, so these runs cannot show whether the targets of 0.5 and 1 ms are met.
+
+Not built, with gains estimated from the profile: a batch of finished lanes that the limits and the check both read in place, 20%; fitting the carried rows after the publication, 60-90 ms.
+States from the last screening would need 3 GB, and 44% of the outages already take the minimum of two steps.
+
+## `reduce`
+
+Overrides were a wrong guess: 85% of the time was the power flows and solves for [duties](local-duty.md), five per feeder, although most intervals have none.
+Consecutive intervals with equal limits now share one, at their largest loads and lowest generation (563264ec). Only a feeder with a duty there is solved per interval.
+
+| 200 feeders at 1.03 pu | 2:05 | 8:25 | 12:35 | 16:35 | 18:35 |
+|---|---|---|---|---|---|
+| CPU ms per feeder, before | 12.1 | 12.4 | 11.6 | 14.5 | 17.0 |
+| After | 9.3 | 6.7 | 7.0 | 8.6 | 12.4 |
+| Intervals with a duty before; of those, without one now | 192; 1 | 57; 0 | 21; 0 | 166; 6 | 244; 1 |
+
+A deeper excess has a lower marginal price, so the worst conditions can lack a duty that milder ones have. At the duty's own price, 13 of 166 were lost at 16:35, and at a fifth of it 3, for up to 20% more time.
+The shared solve has half the price. Duties under priced limits were never stable: one IEEE 13 had 0.8 of its rating in one interval and none in the next, at the same load.
+
+**The goal of a few core-seconds is missed.** Starting from the feeder's last iterate saved at most 17%, and was dropped. Overrides are 1.5 ms, and the rest is Newton steps and their setup.
+Carrying the duty's iterate between forecasts, or interpolating between two intervals, was not tried.
+
+## Open
+
+**The one unseen input got worse.** It is `case2000_goc` with 100 feeders, seed 94412, cold at 9:00. Rating A applies after outages there, and every result is `unresolved`.
+
+| Solver | Iterations | Outages without a power flow | Outages' penalties, $/h |
+|---|---|---|---|
+| 791859b1 | 240 | 41 | 7.7 million |
+| 514000ce. Its first run failed, and 348 overloads are unpriced | 567 | 37 | 21 million |
+| Without the pass at 1e-3 | 172 | 68 | 7.6 million |
+| With a weight of 0.03, with or without that | 134 | 418 | 1.8 million |
+
+The second and third runs are equal up to their fifth pass. Without the pass at 1e-3, the next interval took 177 iterations and a pass failed; 791859b1 took 64.
+
+More outages than at the plain optimum can still lose their power flow. The smallest input found is `179_goc`, with 42 against 30 in its second interval; it is now a strict expected failure.
+Two evening intervals of another seed took 23 and 50 iterations in a late pass at full scale. 200 feeders did not reproduce that, so it is unknown whether 514000ce shortens them.
