@@ -83,7 +83,7 @@ Carrying the duty's iterate between forecasts, or interpolating between two inte
 | Without the pass at 1e-3 | 172 | 68 | 7.6 million |
 | With a weight of 0.03, with or without that | 134 | 418 | 1.8 million |
 
-The second and third runs are equal up to their fifth pass. Without the pass at 1e-3, the next interval took 177 iterations and a pass failed; 791859b1 took 64.
+The second and third runs are equal up to their fifth pass, which continues at 1.0e-3 instead of 1.3e-3, so this input is chaotic. Without the pass at 1e-3, the next interval took 177 iterations and a pass failed; 791859b1 took 64.
 
 More outages than at the plain optimum can still lose their power flow. The smallest input found is `179_goc`, with 42 against 30 in its second interval; it is now a strict expected failure.
 Two evening intervals of another seed took 23 and 50 iterations in a late pass at full scale. 200 feeders did not reproduce that, so it is unknown whether 514000ce shortens them.
