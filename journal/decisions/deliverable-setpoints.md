@@ -46,3 +46,21 @@ The oracle drives the original devices with seeded random properties. It and a f
 - `%kWRated=0` is unlimited. The import takes it as 0 kW.
 - With a one-point `EffCurve`, storage loses only its idling loss at any power. The import applies the constant efficiency.
 - With `%CutOut` above `%CutIn`, an inverter between the two switches at every evaluation.
+
+## The setpoint script at 12b0ed2e
+
+A setpoint script runs after the feeder's own model. It returns to snapshot mode, turns the controls off, and sets the source
+voltage, taps, capacitor steps (also under a disabled control), switch states and forecast loads. In a switched feeder it disables what is de-energised, and the meters. It disables the protection, and restores the switches, fuel and CVR exponents that the model's own solutions change. Each DER gets its forecast irradiance or stored energy and its
+setpoint, at constant power. Where the engine's device would not follow (an open terminal, `%PminkvarMax`, a
+switched generator, a generator in a model with a `UseActual` shape, or an inverter in one with an `InvControl` or `ExpControl`), one generator per phase replaces it, named like `generator.pvsystem_pv3_phase1`.
+`tdopf export opendss` percent-encodes the feeder's name as the file name. Beyond 255 bytes, that is truncated and ends with a digest.
+
+Load models 3, 4 and 6 jump at `vminpu` and `vmaxpu`, so a feeder with such loads near an edge can have several power flows
+for the same setpoints. The script starts the engine at the published one; a replay from another starting point may find
+a different one. A jump can also leave no power flow, so that the engine cycles. The solver moves the voltage out of that range; if the limits prevent it, the release check fails with `load_jump`.
+
+A floating neutral can also have several power flows. A temporary `vsource.tdopf_neutral_N` starts the engine at the published one.
+`load.tdopf_neutral_N` draws no current, and only damps the engine's iteration; disable it before a fault study or a direct solution.
+
+The script spells each name with the model's own bytes, so that of a Windows-1252 model need not be UTF-8. In Python, write it
+with `errors="surrogateescape"`.

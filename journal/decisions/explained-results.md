@@ -74,3 +74,28 @@ has 35,402 $/h per pu, which holds for 2e-5 pu, but the mean over 6e-5 pu is 20,
 On the real day with 200 feeders and held taps, nine voltage prices of 369 to 92,543 $/h per pu were compared. The cost
 is reproducible to 0.004 $/h, which is 35 $/h per pu at a step of 1e-4 pu. Six agreed within 2.3%, and two within that
 noise. The last, 1,821, gave 627 at that step and a central difference of 1,821 at 3e-5 pu.
+
+## Comparisons with earlier releases, and response times
+
+A result directory of an earlier release identifies its branches only if it has
+`branches.parquet`; without it, `tdopf diff` matches their limits by row number, and identifies an assigned bus only by its generators.
+Two results of an earlier release match every bus by its number.
+
+### Response times
+
+Medians of three, in milliseconds, on a cluster on one 32-core machine that other jobs kept two-thirds busy.
+`python -m benchmarks.interfaces` times these operations.
+
+| Operation | Grid | HTTP | Python | Command |
+|---|---|---|---|---|
+| Branch flows | Small | 8 | 7 | 230 |
+| | Large | 13 | 13 | 360 |
+| Price components | Small | 7 | 6 | 340 |
+| | Large | 11 | 11 | 320 |
+| Comparison | Small | 27 | 31 | 290 |
+| | Large | 76 | 75 | 500 |
+| CSV of all tables but `nodes` | Small | 50 | 37 | 300 |
+| | Large | 310 | 210 | 590 |
+
+The small grid has 30 buses and 8 feeders, and the large one 10,192 buses and 2,400 feeders. For the large one, a gateway's first request
+takes 110 ms for the flows and 210 ms for the prices.

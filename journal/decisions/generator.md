@@ -66,3 +66,28 @@ The optimum's voltages also differ between those commits, by up to 0.029 pu, and
   percentile 0.896, the least 0.858; the ten lowest all have a line regulator and service transformers. Shorter feeders would meet the band but make the problem easier.
 - Faster witness power flows, for the 5.9 s that sizing 12,000 buses takes. SuperLU's symmetric mode without supernodes gained
   nothing. Threads gave 3.9 s, but keeping each seed's grid meant rewinding the random generator after a collapse; not kept.
+
+## The construction at 12b0ed2e
+
+Limits are sized from a *witness*: a dispatch rule that every forecast allows. All transmission generators deliver the same fraction of
+their capacity and hold 1.02 pu. A support generator follows its feeder's load. Every other DER delivers nothing, so sunlight does not matter.
+
+1. **Devices.** The OpenDSS engine settles each feeder's taps and capacitors at mid load. The script states those settings, and centres each
+   control's dead band on the voltage of the model as written, so an import leaves them there.
+2. **Feeders.** The engine solves 16 corners: the lowest load at a source voltage 1% high, the highest load (step included) at one 1% low, and
+   each phase's loads at either end of their noise. To first order, every voltage and current has its extremes there. Voltage limits widen from
+   0.95-1.05 pu where these need it, and `normamps` and `NormHkVA` are at least 5% above them. Because taps do not move, half the feeders have a
+   minimum below 0.95 pu, and 1% below 0.90.
+3. **Transmission.** Power flows at three load levels, with and without the largest generator, give a range for each voltage, flow and reactive
+   output. The range is widened by three times the RMS effect of six noise samples drawn at the bounds. Compensators are added until every feeder's
+   bus stays within ±0.9%. Ratings and generator limits then cover the ranges.
+4. **Coupling.** Each feeder's `source_ratio` maps the centre of its bus's range to the centre of its own ±1% window, so all feeders of a bus accept the same voltages.
+
+This is a construction with margins, not a proof: step 2 is first-order and step 3's noise margin is statistical. The tests recompute the witness from the written files.
+
+Limits still bind, because the optimum is far from the witness. One branch in ten is rated for little more than the witness's flow, as is the line
+above a support generator, and three PV plants in ten sit behind a line rated below their output.
+
+Feeders follow the whole day, but such a case may be feasible only near its own load. Forecasts therefore set each bus's own load so that its total is the case's
+load times one factor. The factor is 1 at the highest level and falls by at most 30%: the widest of 2, 4, 8, 15 and 30% over which warm-started solves, in steps
+of 1%, find a point inside the feeders' windows. Per-load noise, a few kW per feeder, is left to the case's own slack. `--generator-loss-at` is refused if no such point is found without that generator.

@@ -27,3 +27,16 @@ After the first change, 50-second mutation runs raised nothing but `InputError`:
 One of about 120 short processes aborted at exit after reading a CSV, on an overloaded machine. The likely cause is an Arrow
 thread that releases a Python-owned buffer during finalization, so the input is now copied into Arrow's memory. The cause is
 unconfirmed: 350 runs each with and without the copy did not abort. See [external assumptions](../measurements/external-assumptions.md).
+
+## The rules for damaged tables at 12b0ed2e
+
+- Title rows above the header and blank rows are ignored, and a short row is filled with empty cells. A data row above the header,
+  as after sorting the file, is an error. A title that differs from a row only by its unknown name, as `Version,2` can, gets a warning.
+- A row may end in surplus empty cells, unless an unquoted `1,5` or `1,000` could be their cause. A quotation that is
+  not closed or that includes later rows is an error, and so is a table whose line breaks were removed. A note may have several
+  lines, unless one of them reads like a row, with a number or a name between delimiters.
+- An extra column is an error if its name usually means one of the table's, as `status`, `Pd`, `p_kw` and `soc` do, or resembles an
+  absent one. Any other is ignored with a warning, which the commands print. It is in the `warnings` of the reply to the upload or
+  submission, and of the result's summary. A table without rows gets a warning too.
+- A CSV column that has values but no name gets such a warning too, unless it is the integer index that pandas writes first. It is an
+  error if an unquoted `1,5` in the previous column could be its cause.

@@ -70,3 +70,26 @@ The import first allowed for the stiffest line alone, and refused a generated fe
 203, `f1319`): it differed from the engine by 1.6e-6 pu against a limit of 1.06e-6. The engine's own voltages varied by
 4e-7 pu between solves, and with switches of 1e-4 ohm the difference was 3e-10 pu, so the error is the engine's. The
 allowance now sums over all lines, which widens it for such feeders. The release check is unchanged.
+
+## Details of the import at 12b0ed2e
+
+The import then computes its own power flow, and
+refuses the model if any node differs from the engine's by more than 1e-6 pu plus the engine's rounding error, which is
+taken as 1e-15 times the sum of the per-unit line admittances, up to 1e-3 pu. An unloaded conductor that only capacitance
+couples to the others is not compared, nor is the voltage to ground that all nodes of an ungrounded section share.
+
+- **The star point** of an ungrounded capacitor under a `CapControl` is omitted, unless anything but another such bank on the same phases connects to it.
+- **An ungrounded wye capacitor** whose `states` are all 0 makes the engine's matrix singular if nothing else connects to its star point,
+  so the import and the export open its terminal. A model that runs `Solve` in that state and then disables a control is refused, because the
+  engine leaves that control's device at an arbitrary setting.
+
+| In a model | Result |
+|---|---|
+| `Open` or `Close` without a terminal | Switches the engine's active terminal: at first 1, and the last one after a solution. Refused where a report such as `Export Powers`, a time series or `Set Terminal` can have changed that, unless both ends of a switch give the same network, and where a switching device has opened another terminal |
+| `~`, `More` | Edit the engine's active element, which `Enable`, `Disable`, `Open`, `Close`, `?` and `BatchEdit` also change. After `like=X` that is `X`, not the copy. Refused after `Remove`, `Reconductor` and `Save` |
+
+- **Validity.** Every run reads and screens all of the model's files. The key is a digest of the resulting commands and data
+  files, the feeder's table rows, the grid's settings, the engine's version and the importer's source code. File times play no part.
+- **Damage.** An entry whose checksum fails is imported again, so concurrent and interrupted commands are safe.
+- **Size.** The least recently used entries beyond 2 GiB are deleted after every 1,000 feeders and at the end of an import.
+- **Privacy.** The directory must belong to the user and have mode 700. Otherwise the command warns and runs without it.

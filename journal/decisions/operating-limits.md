@@ -27,3 +27,11 @@ If `feeders.csv` took precedence, a table of levels would have no effect on gene
 If levels could only tighten the band, the 115 kV source could not have a wider one. So a level overrides the band, and
 `grid check` says when its proposal must replace a feeder's levels. The margin defaults to 0, because any other value makes some
 feasible cases fail.
+
+## Islands without load at 12b0ed2e
+
+| After the outages | Effect |
+|---|---|
+| An AC island has no load, and none of its generators or DC converters can absorb the others' output | It is idle: its generators are shut down and its DC lines stop, with a warning. Shunt conductance counts as such a consumer from 1 MW, at any voltage within its limits, and so does an export at a boundary point |
+| An idle island has such a shunt or an exchange, or its DC lines lead to load | It stays energised if it has a power flow within all its limits, so the converters keep supplying reactive power. If necessary, only its generators that cannot run at 0 MW are shut down |
+| An island stays energised although it is idle, or has no load beyond its DC lines either, as with two storage units | If it has no power flow within its ramp limits, its generators may also drop to 0 MW and ramp from there, with a warning |

@@ -44,3 +44,33 @@ draw becomes a range.
   1e-11. Only the planted-error experiment showed it; the solver is now also tested against a dense one.
 - Two tests began to fail at 2.7e-7 pu. The engine confirmed the error (2.5e-7): the Ipopt oracle had a load on its smoothed `vminpu` edge.
   The first guess, `vmaxpu`, was wrong. The test grid now moves that edge, and the assertions are unchanged.
+
+## The checks by name at 12b0ed2e
+
+| `limit` | Requirement | Tolerance |
+|---|---|---|
+| `power_flow_voltage` | Each feeder voltage equals the exact power flow at the published setpoints, device settings and bus voltage. | 1e-6 pu |
+| `load_jump` | Where the power flow is violated, this names a load within 1e-4 pu of a [jump of its model](../../docs/reference/grids.md#exporting-a-result-to-opendss) as the likely cause. | |
+| `floating_neutral` | The voltage of each [floating neutral](../../docs/reference/grids.md#opendss-models) is stable. | 1e-3 of its loads' and DERs' admittance |
+| `voltage_stability` | No feeder is on the lower branch of its PV curve. There, a pivot of its Jacobian has a negative determinant, and either a load is below 0.85 pu of its rating, or 1% more voltage at the source lowers that of a load or DER or raises it by over 2%. | 1e-3 of the feeder's loads' and DERs' admittance |
+| `p_balance`, `q_balance` | Power balances at every transmission bus and feeder node. | 1e-6 × `baseMVA` |
+| `boundary_p`, `boundary_q` | The draw of that exact power flow equals the value in `boundaries.parquet`. | 1e-6 × `baseMVA` |
+| `boundary_voltage` | The feeder was checked at the published voltage of its bus. | 1e-12 pu |
+| voltage, generator, DC line and branch limits | As in the table above. A branch exceeds its rating only at a price, up to its emergency rating, and with a row in `violations.parquet`. | 1e-6 pu or rad |
+| `shedding_not_permitted` | Load is shed only under [`[shortage]`](../../docs/reference/shortages.md). The balances and a feeder's power flow have the served load. | exact |
+| `shed_p_min`, `shed_p_max`, `shed_fraction` | A shed amount is the stated fraction, from 0 to 1, of its consumers' load. | 1e-6 × `baseMVA` |
+| `power_factor`, `losses` | A dispatchable or partly shed load keeps its power factor, and a DC line loses what its model says. | 1e-6 × `baseMVA` |
+| `out_of_service` | A feeder that is out of service has no voltage, DER output or device move. | exact |
+| `current_max` | Both ends of every line conductor, switches included, and every [rated](../../docs/reference/grids.md#ratings) terminal of a transformer or reactor, and each coil of a delta winding. | 1e-5 relative |
+| `p_*`, `q_*`, `apparent_power_max` of a DER | Available power, stored energy, kvar limits and the kVA circle. | 1e-5 of its kVA; for a generator, of its largest limit |
+| `move_limit`, `whole_position` | A fixed device has not moved. Any other is on a whole position within its move limit. | 1e-9 |
+| `out_of_service`, `reference_angle` | These values are zero. | 1e-6 pu or rad |
+| `bus_number`, `bus_voltage` | Generator and boundary rows agree with `buses.parquet`. | exact; 1e-6 pu |
+| `operating_point`, and `missing_row` of an outage | With `[security]`, [every selected outage](../../docs/reference/security.md#the-release-check) was screened at the published setpoints. | exact |
+| `objective`, `secondary_cost` | Each equals the cost of the published setpoints. | 1e-6 relative |
+| `kkt_residual`, `max_kkt_residual` | The solver reports an optimum. | 1e-6, 1e-4 |
+| `missing_row`, `unknown_row`, `duplicate_row`, `non_finite_value` | Every element has exactly one row of finite values; only a price may be null. | |
+
+Every load must draw the power that its model gives at its published voltage. In a section
+with no path to ground, the part of a voltage to ground that rounding leaves undetermined is not counted as error;
+voltages between nodes there have the full tolerance.

@@ -73,3 +73,13 @@ steps, against the 18,623 of 234be93 on the prototype of that workload.
 A guess that the steps were chatter at a limit was wrong. Requiring 0.004 to 0.015 pu of margin after a move saved no
 more steps than a higher cost with the same loss. Taps follow their bus's voltage, which moves by 10 to 15 steps in a
 day, and reverse where the price turns negative.
+
+## The rise of the objective
+
+| Workload | Rise of `objective` |
+|---|---|
+| Generated, devices fixed: 8 to 2,400 feeders (`python -m benchmarks.discrete objective`) | 2·10⁻⁵ to 8·10⁻⁵ |
+| A real day with 50 feeders and optimized devices, from the cost of steps alone | 40 $/h, or 10⁻⁴; it grows with the count of feeders |
+
+The second is the price of making a fifth as many tap steps. A scale of 0.2 reduces it to 3 $/h, at 2.5 times the steps.
+Where offers of zero leave a tiny objective, the relative rise is larger.
