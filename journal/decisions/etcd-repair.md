@@ -51,3 +51,47 @@ show that it is a copy, and recognized copies no longer count. Disk images remai
 
 etcd logged `ignoring common name` for every request. Certificates without a common name did not stop it. The warning
 depends on the `Accept` header, which is now omitted.
+
+## The repairs' thresholds, and the time to recover, at 12b0ed2e
+
+| Fault | Test | Repair |
+|---|---|---|
+| It stays behind, or hangs | Its host reaches the leader, but within 5 s the member has neither applied the entries that the leader had at their start nor halved its lag. A starting member has 10 s more | A restart; if that does not help, an empty directory. The interval doubles with each repair |
+| It hangs while nothing is written | It has not answered for 15 s, or for 60 s if there is no leader | A restart |
+| Its connections stay silent after a partition | It has served, and has now had no leader for six election timeouts, although its host reaches a majority | One restart |
+| Its database is corrupt | [A record's checksum or a majority](../../docs/design/etcd-safety.md#corrupt-databases) shows it. Databases are compared after each start and each copy, and every `etcd.corruption_check_interval_seconds` | An empty directory, once the others have a quorum |
+| Its database has reached etcd's quota of 8 GiB, so writes are refused | etcd's alarm | A defragmentation, every ten minutes until a tenth of the quota is free. The alarm then ends |
+
+Until a comparison, a [majority's confirmation](../../docs/design/etcd-safety.md#reads-and-conditional-writes) hides a corrupt member. A record that
+is damaged on a majority gets 503, and stops the deletion of blobs until it is repaired or its grid is deleted. etcd's
+corruption alarm is off, because it makes every member refuse requests when one is damaged.
+
+A recovery reads each member's newest log file, of up to 64 MB, at least twice. Its coordinator meanwhile renews a lease of 3 s
+on the stopped members, which start no other recovery. That lease and the timeouts for reading a log double after each failure.
+
+### Time to recover
+
+`python -m benchmarks.etcd_recovery`, with etcd 3.5.30 and all hosts on one busy 32-core machine.
+
+| Situation | Until etcd accepts a write: median, s | Maximum of 10, s |
+|---|---|---|
+| One of three hosts is dead, and a second member is killed | 0.6 | 1.6 |
+| All five hosts are killed, and four are started | 0.7 | 1.1 |
+
+The second row excludes the wait of 30 s for the fifth host ([`etcd.absent_member_timeout_seconds`](../../docs/reference/settings.md#etcd)).
+
+etcd holds only a grid's [newest cases](../../docs/design/architecture.md#the-catalog), so these times do not grow with the cluster's age.
+A directory of 0.1.0 has all of them in etcd until its first garbage collection: with two million, one restart took 25 s.
+
+### When a process can miss a loss
+
+Every storage node of every group receives the marks, and a node that starts first merges them from more than half of all
+storage nodes, or from one that has. A process reads the marks again whenever it has connected to an etcd member, as it must after
+a loss. `cluster resume --accept-data-loss` first copies the marks to a majority of every group. While a storage group has a majority,
+a process misses any other loss only if both of these hold:
+
+- Every node with the mark is unreachable.
+- The reachable nodes have been paused or cut off since the publication, or more than half of all nodes were down at that time.
+
+If every disk with the mark is lost too, a gateway or coordinator that has kept running stores it again. It discards the mark
+only if etcd has restarted empty, as when the hosts are [rebuilt](../../docs/reference/backup.md#rebuilding-every-host), or if that grid was restored after the loss.

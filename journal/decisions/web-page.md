@@ -35,3 +35,20 @@ the gateway host's own clock, not cluster time; health reports a host whose cloc
 `systemd-analyze verify` exits with 0 for a misspelled setting, so the test also requires empty findings. The unit has not been
 run under systemd, and the dashboard has not been loaded into Grafana. Its queries and the shipped scrape configuration run on
 Prometheus 2.42 against a cluster's HTTPS gateway.
+
+## The panels at 12b0ed2e
+
+| Panel | Shows |
+|---|---|
+| Latest result | Its age, why it is stale, its shed load, its [degraded](../../docs/reference/degraded-results.md) feeders and its warnings. It counts congested branches, held devices and insecure outages. An outage is insecure if it violates a limit, loses load or has no power flow |
+| Binding limits | The feeders at a rating. Then the limits of the transmission network and of the selected feeder, congestion first, with their [shadow prices](../../docs/reference/prices.md); up to 10,000 of each |
+| N-1 contingencies | With [`[security]`](../../docs/reference/security.md): its status, its costs and the binding outages. Also for a screened grid: the 1,000 worst violations, the outages without a power flow, and the islanding outages by lost load |
+| Most loaded branches | The 50 transmission branches nearest their ratings, and the losses |
+| Shedding | Each bus and feeder that [sheds load](../../docs/reference/shortages.md), and why. While there are any, this panel replaces the branches |
+| Limits that could not be met | The limits that a degraded result or a newer infeasible forecast exceeds, starting with one row per feeder. While there are any, this panel replaces the branches |
+| Cluster | Problems, nodes, standbys and warnings, as in `tdopf health` |
+| Voltage profile | The selected feeder's nodes, with their limits. Point at a node for its name and voltage |
+| Cases | The last 100 forecasts or studies, and why any failed. A published case reads *load shed* or *degraded*, or *replaced* once a correction is published |
+| Convergence, latency | The iterations and outcome of the running or last solve; each forecast's latency against its deadline |
+
+From 1600 x 850 pixels, every panel is on the screen and the text scales with it. On a phone the panels form one column.
