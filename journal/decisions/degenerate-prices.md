@@ -25,3 +25,12 @@ now stops growing at 100 times the largest marginal cost.
 **Result.** No price is withheld in 20 PGLib and MATPOWER cases of 30 to 13,659 buses. Islanding one generator of
 `case500_goc` or `case10192_epigrids` withholds exactly one. The test costs one factorization and four solves: 1.3 ms at
 500 buses and 20 to 32 ms at 10,192, on a busy machine.
+
+## A feeder's null prices at 12b0ed2e
+
+| Null | When |
+|---|---|
+| A feeder limit's `shadow_price` | Another limit bounds the same voltage or current, as at the two ends of an unloaded line. `feeder_shadow_price` is still given |
+| A voltage limit's `shadow_price` and `feeder_shadow_price` | It coincides with the `vminpu` or `vmaxpu` of loads whose change of model there moves it by more than 1% |
+| A DER's prices | It is idle, at a node of a limit that shares its voltage or current with another |
+| A feeder limit's prices, and the DER prices that depend on them | The limit coincides with a DER's own bound, such as a line rated exactly at the DER's output. Other prices of that feeder can then be null too, although they vary by less than 1% |

@@ -41,3 +41,10 @@ omitted that current where the bond is a transformer's own terminal (`Rneut=0`),
 Such a DER is one port whose voltage is the positive-sequence component, so its derivatives are those of one holomorphic
 function. Accepting it with a warning and equal powers was rejected, since the published voltages would not be the engine's.
 EPRI J1 with four balanced plants takes 13 iterations, as it does without; the engine reproduces its voltages within 4e-10 pu.
+
+## The definitions at 12b0ed2e
+
+A phase is a node above 0.7 pu at no load, which excludes neutrals and open conductors. A node is grounded if the
+connections and turns ratios fix its voltage to ground, through any element and any impedance. Line charging, magnetizing
+branches and the default `ppm_antifloat` do not count, and a wye-wye transformer only passes on the grounding of its other side.
+The no-load voltages omit shunt capacitors, except those that alone ground a section. Those of an ungrounded section are centred on ground.

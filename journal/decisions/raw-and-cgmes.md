@@ -79,3 +79,29 @@ The second reading of the XML is what CGMES pays for its checks.
 
 **An earlier wrong guess.** `wscc9_3wxfr` could not be solved by this solver or by Ipopt. One winding of its star equivalent cancels
 to 2.8e-17 pu, and only an exact zero was being replaced. The threshold is 1e-7 pu.
+
+## The CGMES rules at 12b0ed2e
+
+| In the model | Treatment |
+|---|---|
+| Permanent limits (PATL) | The lowest of all limit sets is the branch's rating; a limit in MW counts as MVA. That of a closed switch goes to the equipment in series with it, and that of an open one to the equipment that would return across it. That of a voltage-source converter narrows its reactive range. That of a generator, load, shunt or converter goes to a branch in series if the range or schedule in the model exceeds it |
+| Such a limit of a generator, if the model meets it | A forecast's available power ends where the limit still allows the whole reactive range, with a warning. A forecast that fixes a higher output is refused |
+| Such a limit of a load, if the model meets it | A forecast is refused if its `scale` takes any load of the bus above its limit, or its `p_mw` and `q_mvar` exceed the sum of the loads' limits |
+| Such a limit in amperes | It holds at any voltage. The bus's `voltage_min_pu` rises, with a warning, to what its loads and its generators' whole ranges need. If that is above `voltage_max_pu`, a generator's available power falls instead, and a load is refused. A compensator's susceptance is bounded by it |
+| Such a limit of a shunt | The bus's `voltage_max_pu` falls to where the shunt reaches it, with a warning |
+| A permanent limit of a `GeneratingUnit` or `BatteryUnit` | With one machine or converter, it is that equipment's limit. With several machines, it bounds the sum of their active power, with a warning; a limit in MVA or A leaves room for the reactive ranges that they have at their shares, and a curve's further Q applies as far as the unit's maximum leaves room. A model or forecast that cannot meet it so is refused |
+| A shunt compensator on a branch's side of its switches, in a node-breaker model | A shunt of the bus that ends with the branch's outage, in a forecast or in N-1 screening. It does not count in the branch's flow |
+| A load there, if a `BusbarSection` is beyond those switches | Part of the bus's load, which ends likewise, with a warning or as `lost_load_mw`. A forecast's `p_mw` and `q_mvar` state what the bus serves after that forecast's outages; screening divides them as the model does |
+| A generator or compensator there | Stops likewise, with a warning or as `lost_generation_mw` |
+| Equipment at any other node of the branch's bus | Stays in service. That includes a node that has a `BusbarSection` or is in `bus_numbers`, and every node of a bus-branch model |
+
+`in_service=true` connects a branch or generator to the bus beyond its open switches. The forecast is refused if there is no
+such bus or there are several, if a branch's admittance is a shunt at its connected end, or if the model runs only other machines of the
+generator's unit. It is also refused if a reactor or station supply is on the element's side of the open switches,
+if the element could exceed the limit of a closed switch together with the other equipment
+behind it, or if a generator could exceed a limit that no branch in series can take. Connect it in the model instead, and run `grid add`.
+
+The elements that can return behind a closed switch with a limit stay within their ranges and ratings in the model. While any of them is in
+service, the limit of the generator or load that the switch already feeds is lower by the sum of those ranges.
+
+Of parallel open switches, such as a breaker and its bypass, the path with the highest stated limit counts as closed.

@@ -217,3 +217,31 @@ Refusing the previous protocol whenever every host has the present directory ver
 | The full power of storage with `%kWRated=0` | Gets it, unless the unit has neither reactive power nor an idling loss |
 | A feeder's floating neutrals | Their stability is not checked, and its OpenDSS exports can reach another power flow |
 | A feeder's `AutoTrans` taps, devices under disabled controls, generators beside a `UseActual` shape, switch states, singular capacitors and Windows-1252 spellings | Its OpenDSS exports omit them |
+
+## The keys and fields of each directory version
+
+Directory versions 1 and 2 keep pending studies in the grid's record. Its leader moves them to the study queue. Version 4 adds these
+keys and optional fields:
+
+| In | Addition |
+|---|---|
+| A case; a batch; a grid | `received_before`, `derives_initial_state` and `starts_cold`; `is_expired`; `created_at`, `restored_until`, `retention_version` and `lost_correction_ranges` |
+| A feeder in a model's manifest | `warnings` |
+| A token's record | A checksum and `retired_digests`. The record exists from a gateway's first start |
+| The [catalog's keys](../../docs/design/architecture.md#the-catalog) | `last-writes/KIND/BUCKET`, `study-admissions/GRID/batch`, `collection-start`, `history-id` and `quarantine`. A key under `batch-statuses/` holds its study's label |
+| etcd, outside the catalog | Keys under `etcd/`, which belong to the supervisors |
+| The storage nodes' marks | `#token:SCOPE/GENERATION`, `#retention:GRID:INCARNATION/VERSION`, `#correction:GRID:INCARNATION/MICROSECONDS` and `#restoration:GRID:INCARNATION/1`, with the value 0, which earlier releases ignore. A node keeps the highest of each |
+| A stripe of node voltages | The suffix `GRID/CASE/SOLVE`, which no extent covers, so that no two cases share a stripe |
+| A backup's snapshot | `lost_blobs` |
+
+Version 5 adds these:
+
+| In | Addition |
+|---|---|
+| etcd, and a backup | `named-tokens/`, `changes/` and `contributions/`, and the counter `#token:named`. Earlier releases ignore them |
+| A case record | `submitted_by`. With contributions, which need every host upgraded: `submitted_forecast`, `contributions`, their counts and `restarted_at` |
+| A host's directory | `machine/`, with [the machines' generations](../../docs/design/etcd-safety.md#two-machines-of-one-host); `abstains` in `config-vote.json`. The tokens in `secrets/tokens.json` are empty until the gateways have created them |
+| The [catalog's keys](../../docs/design/architecture.md#the-catalog) | `writes/` and `case-writes/`, which replace `last-writes/`; `reimports/GRID` |
+| A case | `table_version` 4; `unserved_mw`, `penalty_cost`, `shedding_description` and `security` |
+| A model's manifest | `bundle` and `build` |
+| `ders.parquet` and the initial state | `stored_kwh`. A result has it only once every host is upgraded, so stored energy is carried over from then on |

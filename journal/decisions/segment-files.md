@@ -54,3 +54,16 @@ it once per bucket (c17e45c).
 majority of each added group in turn, to one primary host, and to all hosts. 373 cases were published, and only the last
 fault stopped publication for more than 5 s (11.7 s). The checker found no violation in what clients saw. The audit logs
 were not collected, so the tags of rounds were not checked.
+
+## A node's behaviour at 12b0ed2e
+
+| Event | Effect |
+|---|---|
+| The node starts | It loads the index files, which takes 120 MB of memory per million blobs, and scans each segment that has no valid one |
+| A record is torn or damaged | Only that record is lost. A read, the scrub or the comparison with the group's other nodes has it copied again |
+| A write or an fsync fails | No blob of that commit is acknowledged, and the segment is never appended to again |
+| [Garbage collection](../../docs/reference/operations.md#garbage-collection) has deleted a fifth of a segment | *Compaction* copies the other records and deletes the file. Until then, the node reports the space as `garbage_bytes` |
+| The disk is full | Compaction frees any segment with garbage, using the reserve of `storage.min_free_bytes`. Keep that above 200 MiB. Garbage collection may write into all of it, and a starting node copies the blobs that it lacks into half of it |
+
+Repair, scrubbing and compaction pause during a priority forecast. A node that is still copying its group's blobs pauses for at
+most 30 s of each minute.
