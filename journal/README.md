@@ -6,7 +6,7 @@ names; [docs/](../docs) describes the present.
 
 ## Open bugs
 
-These are open, partly fixed or kept. The [known issues](../docs/known-issues.md) give each open defect's trigger and remedy. Every other bug below is fixed.
+These are open, partly fixed or kept. The [known issues](../docs/known-issues.md) give each open defect's trigger and remedy, and [one entry](bugs/sizes-of-open-defects.md) their observed sizes. Every other bug below is fixed.
 
 [antifloat-resonance-fails-release-check](bugs/antifloat-resonance-fails-release-check.md),
 [back-fed-delta-load-has-no-verdict](bugs/back-fed-delta-load-has-no-verdict.md),
@@ -37,6 +37,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 
 ### The solver
 
+- [The solver's rules and constants in detail](decisions/solver-rules.md)
 - [Globalizing the two-stage method](decisions/globalization.md)
 - [Making the two-stage loop converge](decisions/convergence.md)
 - [The master's barrier and step rules](decisions/master-steps.md)
@@ -110,6 +111,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 
 ### The cluster
 
+- [The cluster's keys and thresholds in detail](decisions/cluster-rules.md)
 - [Case status, deadlines and clocks](decisions/catalog.md)
 - [Bounding the case records in etcd](decisions/case-archive.md)
 - [A grid is its name and its incarnation](decisions/grid-identity.md)

@@ -26,4 +26,4 @@ measurable: 2,700,740 $ with it and 2,701,287 $ without, the same feeders beyond
 - The bus voltage is that of the last result, although the network could raise it.
 - Several batteries of one feeder share a duty as this solve does, whatever their energy.
 - A duty to charge is not found, since generation can be curtailed.
-- Exact feeders inside the plan's iteration were not built. The spike measured 5.3 times the CPU time of a binding solve for six intervals.
+- Exact feeders inside the plan's iteration were not built. A prototype took 5.3 times the CPU time of a binding solve for six intervals.

@@ -4,7 +4,7 @@
 without making ordinary cases slower.
 
 **Decision.** Shed load and overloads are variables with linear prices, each owned by a [constraint family](constraint-families.md). A run takes them in when its prices call for them,
-rescales its costs, and continues. [docs/algorithm.md](../../docs/design/algorithm.md#shortages) has the rules.
+rescales its costs, and continues. [Another entry](solver-rules.md#shortages) has the rules.
 
 - **They are entries of `x`.** The trust region, the corrector, refinement and the price probes then need no change. A warm start stores only their bounds' rows, so its format is unchanged.
 - **No fictitious slacks.** A prototype with overloads alone converged on 5 of 28 cases, and so gave every balance a slack. Shedding at constant power factor with rescaled costs proved enough:

@@ -4,7 +4,7 @@
 start, and they began again from the *previous interval's* warm start. A cold solve therefore depended on earlier solves, bounds had to be guessed before the run, and each comparison was a whole run.
 
 **Decision.** A restart continues from the feeders' present iterate. It is then cheap enough to make in the middle of a run, so the bounds come from a nearly solved iterate.
-That deletes their proposals within runs, their three corrections, and the cold variant of `without_shedding`. [The rules](../../docs/design/algorithm.md#shortages) have the thresholds.
+That deletes their proposals within runs, their three corrections, and the cold variant of `without_shedding`. [The rules](solver-rules.md#shortages) have the thresholds.
 
 All figures are iterations of one run each, against 451211c9 with the same feeder code. They are chaotic: equivalent variants differ by about a third in one solve.
 

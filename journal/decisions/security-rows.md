@@ -4,7 +4,7 @@
 reach above a hundred buses, and rows from distribution factors had ended 0.06-0.8% above a monolithic SCOPF.
 
 **Decision.** Priced rows with AC factors and offsets, in further vertices of the block LDLᵀ. Small networks get exact gradients and cuts. Large ones get them only where a row
-stays wrong, and a proximal term. [docs/algorithm.md](../../docs/design/algorithm.md#security-rows) has the rules. Timings on the shared machine were meaningless, so this entry counts iterations.
+stays wrong, and a proximal term. [Another entry](solver-rules.md#security-rows) has the rules. Timings on the shared machine were meaningless, so this entry counts iterations.
 
 ## The border
 

@@ -3,7 +3,7 @@
 **Problem.** At 7d6e674d, only silence or errors ended a leadership. With 1 Mbit/s on the host that led both etcd and the grid, a forecast of 0.7 s missed its
 deadline. With fsyncs of 350 ms on etcd's leader, each took 8-11 s instead of 0.4 s. Health reported nothing. Killing either host cost 2 s.
 
-**Decision.** Supervisors measure disks and links, and a majority's vote moves the leaders. [The architecture](../../docs/design/architecture.md#slow-hosts) has the rules.
+**Decision.** Supervisors measure disks and links, and a majority's vote moves the leaders. [Another entry](cluster-rules.md#slow-hosts) has the rules.
 
 **Rejected without a measurement:** replacing a leader whose forecast exceeds a multiple of its recent latency. A hard forecast takes ten times as long on a healthy
 host, and that rule finds nothing while the cluster is idle, nor does it say which host is at fault.
