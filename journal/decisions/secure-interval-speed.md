@@ -58,16 +58,20 @@ States from the last screening would need 3 GB, and 44% of the outages already t
 ## `reduce`
 
 Overrides were a wrong guess: 85% of the time was the power flows and solves for [duties](local-duty.md), five per feeder, although most intervals have none.
-Consecutive intervals with equal limits now share one, at their largest loads and lowest generation (563264ec). Only a feeder with a duty there is solved per interval.
+563264ec let consecutive intervals with equal limits share one power flow and one solve, at their largest loads and lowest generation. Only the shared power flow remains.
 
 | 200 feeders at 1.03 pu | 2:05 | 8:25 | 12:35 | 16:35 | 18:35 |
 |---|---|---|---|---|---|
 | CPU ms per feeder, before | 12.1 | 12.4 | 11.6 | 14.5 | 17.0 |
-| After | 9.3 | 6.7 | 7.0 | 8.6 | 12.4 |
+| With the shared solve | 9.3 | 6.7 | 7.0 | 8.6 | 12.4 |
 | Intervals with a duty before; of those, without one now | 192; 1 | 57; 0 | 21; 0 | 166; 6 | 244; 1 |
 
 A deeper excess has a lower marginal price, so the worst conditions can lack a duty that milder ones have. At the duty's own price, 13 of 166 were lost at 16:35, and at a fifth of it 3, for up to 20% more time.
-The shared solve has half the price. Duties under priced limits were never stable: one IEEE 13 had 0.8 of its rating in one interval and none in the next, at the same load.
+The shared solve had half the price. Duties under priced limits were never stable: one IEEE 13 had 0.8 of its rating in one interval and none in the next, at the same load.
+
+**The shared solve was removed, because the lost duties are real.** In a one-line feeder at the default prices, one phase has a mild overload after five minutes and a deep one after ten. The plan sold the battery's
+energy at 108 kW instead of 50, and the next interval was `degraded` with an empty battery. With three overloaded phases, the solves that started from the shared one found a duty of −98 kW instead of 83.
+A power flow without any excess does hold for milder conditions, so that shortcut is sound.
 
 **The goal of a few core-seconds is missed.** Starting from the feeder's last iterate saved at most 17%, and was dropped. Overrides are 1.5 ms, and the rest is Newton steps and their setup.
 Carrying the duty's iterate between forecasts, or interpolating between two intervals, was not tried.

@@ -27,8 +27,6 @@ from tdopf.solver.feeder.subproblem import Subproblem
 
 # Relieving a priced excess is a duty if it is worth this much. See journal/decisions/local-duty.md.
 _DUTY_PRICE_PER_MWH = 300.0
-# A deeper excess has a lower marginal price, so the worst conditions of several intervals are solved at this one.
-_SCREENING_PRICE_PER_MWH = _DUTY_PRICE_PER_MWH / 2
 _PRICE_SCALE = 1 / _DUTY_PRICE_PER_MWH
 # Hard limits are priced too, since the batteries may be unable to meet them.
 _HARD_LIMITS = EmergencyLimits(0.5, 1.5, 10.0, voltage_price_per_pu_h=2e6, overload_price_per_mvah=3e4)
@@ -48,7 +46,8 @@ def _list_limits(conditions: FeederConditions) -> list[object]:
 def _combine_worst_conditions(intervals: Sequence[FeederConditions]) -> FeederConditions:
     """Return the first of ``intervals`` with each load's largest demand and each DER's lowest bounds.
 
-    A duty relieves low voltages and overloads, so if these conditions have none, no interval has.
+    If these conditions have no low voltage and no overload, no interval has a duty. A solve of them would not show
+    that, because a deeper excess has a lower marginal price.
     """
     fields: dict[str, Any] = {
         name: select([getattr(each, name) for each in intervals], axis=0)
@@ -78,32 +77,28 @@ class DutyFinder:
             if len(group) > 1 and self._is_free_of_duties(formulation, _combine_worst_conditions(group)):
                 outputs_kw += [conditions.der_p_min_kw for conditions in group]
             else:
-                outputs_kw += [
-                    self._raise_bounds(each, self._find_output(formulation, each, _DUTY_PRICE_PER_MWH))
-                    for each in group
-                ]
+                outputs_kw += [self._raise_bounds(each, self._find_output(formulation, each)) for each in group]
         return outputs_kw
 
     def _is_free_of_duties(self, formulation: Formulation, conditions: FeederConditions) -> bool:
-        output_kw = self._find_output(formulation, conditions, _SCREENING_PRICE_PER_MWH)
-        return output_kw is not None and np.array_equal(
-            self._raise_bounds(conditions, output_kw), conditions.der_p_min_kw
-        )
+        self._update_network(formulation, conditions)
+        return self._admits_full_charging(formulation, conditions)
 
-    def _find_output(
-        self, formulation: Formulation, conditions: FeederConditions, price_per_mwh: float
-    ) -> FloatArray | None:
-        """Return each DER's kW at the batteries' lowest output, or None if the solve fails."""
+    def _update_network(self, formulation: Formulation, conditions: FeederConditions) -> None:
         formulation.update_network(conditions)
         if formulation.compiled is not self._network:
             self._currents, self._iterate = 0.0, None
         self._network = formulation.compiled
+
+    def _find_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
+        """Return each DER's kW at the batteries' lowest output, or None if the solve fails."""
+        self._update_network(formulation, conditions)
         if self._iterate is None and self._admits_full_charging(formulation, conditions):
             return conditions.der_p_min_kw
-        output_kw = self._minimize_output(formulation, conditions, price_per_mwh)
+        output_kw = self._minimize_output(formulation, conditions)
         if output_kw is None and self._iterate is not None:
             self._iterate = None
-            output_kw = self._minimize_output(formulation, conditions, price_per_mwh)
+            output_kw = self._minimize_output(formulation, conditions)
         return output_kw
 
     def _raise_bounds(self, conditions: FeederConditions, output_kw: FloatArray | None) -> FloatArray:
@@ -131,12 +126,10 @@ class DutyFinder:
         self._currents = flow.currents
         return not flow.values.find_exceeded_kinds(bounds, 0.0)[::2].any()
 
-    def _minimize_output(
-        self, formulation: Formulation, conditions: FeederConditions, price_per_mwh: float
-    ) -> FloatArray | None:
+    def _minimize_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
         conditions = replace(
             conditions,
-            der_cost_per_mwh=np.where(self._is_battery, price_per_mwh, 0.0),
+            der_cost_per_mwh=np.where(self._is_battery, _DUTY_PRICE_PER_MWH, 0.0),
             der_cost_per_mw2h=np.zeros(len(self._is_battery)),
             der_secondary_costs=None,
             der_discharge_premium_per_mwh=None,
