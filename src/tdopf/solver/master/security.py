@@ -71,9 +71,14 @@ class SecurityPasses:
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
 
     def choose_largest_weight(self, problem: MasterProblem, *, has_priced_limits: bool = False) -> float:
-        """Return the largest cost weight at which an overload costs at most its scaled price in the options."""
-        options = self._options
-        largest_price = options.priced_scaled_overload_price if has_priced_limits else options.scaled_overload_price
+        """Return the largest cost weight at which an overload costs at most its scaled price in the options.
+
+        At the larger price, a run near a voltage collapse can leave hundreds of further outages without a power flow.
+        So that price needs a preceding solution in which every outage had one, without the reactive reserve.
+        """
+        options, reserve = self._options, self._carried.reserve
+        has_larger_price = has_priced_limits and reserve.tolerated_collapses == 0 and not reserve.is_needed
+        largest_price = options.priced_scaled_overload_price if has_larger_price else options.scaled_overload_price
         price = problem.cost_scale * problem.network.base_mva * self._task.policy.overload_price_per_mvah
         return float(np.clip(largest_price / price, problem.options.scarcity_cost_weight, 1.0))
 
