@@ -59,7 +59,7 @@ Prices extrapolate badly, since the importing minimum is cheap until it fails. S
 | Only generators at a tenth of the lowest price of Q follow it | The others balance the load as its forecast changes. With all of them on the last solution's route, one plan of seed 5314 shed 238 MW; with both changes, none |
 | The interval is first solved alone at its own load | Two hopeless searches took 22 and 24 iterations instead of 202 and 177 |
 
-**The cost.** At seed 93401 the exporting minimum is about 22,000 $/h (5%) dearer at 23:00, and 19,000 at 01:15. At seed 9504 the crossing begins 30 minutes earlier than before.
+**The cost.** At seed 93401 the exporting minimum is about 22,000 $/h (5-6%) dearer from 23:00 to 00:00, and 19,000 at 01:15, where the comparison ends. At seed 9504 the crossing begins 30 minutes earlier than before.
 
 **Closed loops** with 200 feeders, an hour of look-ahead and one process each. No run lost an interval or a plan. Seeds from 94001 on are unseen.
 The runs of a36c0444 were resumed from saved states, with cold feeders; at 9504, 93401 and 5313, the evening until about 23:00 ran on drafts of that commit.
@@ -72,14 +72,34 @@ The runs of a36c0444 were resumed from saved states, with cold feeders; at 9504,
 | 94001 | a36c0444 | The next 22:55, so 276 of 288 were run | 21:55 on both evenings, and 12:40; one failed |
 | 94002; 94004 | b01a43ad | 08:50; 05:25 | None |
 | 94003 | b01a43ad | 08:55 | 21:50 |
-| 94005 | b01a43ad | **03:45, before the lightest load** | None; five failed |
+| 94005 | b01a43ad; 5fb58101 from 03:45 | 06:55 | None; five failed |
 
 The target of 288 intervals on five unseen seeds is therefore not shown.
 
+## Seed 94005 stays importing
+
+Its prices at 03:45 resembled those of seed 93401 just before it lost its intervals, so we expected a loss. That was wrong: the importing minimum stays feasible all night.
+These are the 115 intervals from 21:00 to 06:30. The second run was resumed at 03:45 from a saved state, with cold feeders.
+
+| | 791859b1, before a36c0444 | After a36c0444 |
+|---|---|---|
+| Lost intervals, lost plans, intervals with shedding | 0, 0, 0 | 0, 0, 0 |
+| Cost, $ | 3,856,195 | 3,856,171 |
+| Lowest price of P in a plan, and in its first interval, $/MWh | -507, -267 | -506, -268 |
+| Searches; attempted crossings | 47; 0 | 14; 5, which all failed |
+| Plan iterations, with those of the searches: total, median, maximum | 3,640, 22, 83 | 3,448, 17, 230 |
+
+The evening's searches were rightly rejected. At 22:35, the exporting minimum cost 420,000 $/h at the trend's load, and the importing one 360,000.
+
 ## Open
 
-**Seed 94005 did not cross in the evening.** Its crossings failed after midnight, and the plan's lowest price had reached -487 $/MWh when the run was stopped at 03:45.
-Seed 93401 looked like that just before it lost its intervals, so this night may lose some too. The cause is not traced, and no small input reproduces it.
+**The trend continues past the night's lightest load.** At 03:45 of seed 94005 it gives 17,055 MW instead of the searched interval's 18,056, although the load only falls to 17,844 at 04:00.
+The importing minimum fails at that load, so the exporting one becomes the target, although it costs 447,000 $/h against 351,000 at the interval's own load.
+The crossing fails, and the plan keeps its first solution. The five plans with such a failure took 183-230 iterations; only this one was traced. A crossing that converged there would have raised the cost.
+The routes left are to take the trend from the far intervals when the horizon has them, and to skip crossings for longer after one has failed.
+
+**The search ends at its first cheaper candidate,** even if that leads back to the present minimum. It then tries neither the cold start nor a shorter trend.
+That happened at 22:40 and 22:50 of seed 94005. A variant that continues rejected both searches too, after 160 and 142 iterations instead of 76 and 85, so it was not adopted.
 
 At seed 5313 the exporting minimum nearly vanishes near 22:40, and the plan returns to importing. Five later crossings failed, after searches of up to 206 iterations.
 No interval was lost, but a lighter night would lose some. The routes left are to hold the route for longer, and to recalibrate the voltage windows for the other minimum.
