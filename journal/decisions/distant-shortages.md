@@ -30,6 +30,9 @@ The chosen rule still added a search to one of 18 as-found intervals, for an ove
 | Their shed MW; results that become `infeasible` without `[shortage]`; failures | 237; 0; 0 | 243; 7, each of which had broken the benchmark's rule; 0 |
 | The as-found day, 240 feeders on 10,192 buses, seed 4759, 18:35-20:00 | No bounds in 38 calls | The same from the same saved iterates, so the same iterations. A call takes 7 ms, as before |
 
+On seeds 95300-95359 with the fixed bus, all 60 ample cases and all 60 under `[shortage]` are published, as at 791859b1. Without `[shortage]`, 4 of the 21 published short cases become `infeasible`.
+Three had undervoltages 0.04-0.08 beyond their emergency limits that their ample cases lack. Seed 95339 had deepened one overload by only 1.5%, against the permitted 1%; without the fixed bus, 791859b1 calls it `infeasible` too.
+
 The estimate itself takes 0.3-0.5 s on that network. With nine buses at their upper limit, it finds rises of 0.045-0.08 pu at five buses of 0.96-1.00 pu. No full-scale day and no secure day was compared.
 
 ## Open

@@ -19,7 +19,7 @@ This also was the cause of the slow rounding: 1,560 trials per interval, against
 | 16:35-17:00, with a trip | 20.0; 25.5 | 17.7; 21.2 | +0.05% |
 
 A shortage has a weight of 0.01 either way. Without feeders, `benchmarks.security intervals --count 6 --seed 3802` gave these warm medians at 0.03 and at 0.1: `2312_goc` 23 and 15, `2742_goc` 11 and 8,
-`2746wp_k` 16 and 15, and `3022_goc` 60 and 71. But at 0.1 the rows at a collapsed outage no longer held its voltages in a test, for a cause that was not found. So only a grid with priced limits has the larger weight, and no plan has it.
+`2746wp_k` 16 and 15, and `3022_goc` 60 and 71. But at 0.1 the rows at a collapsed outage no longer held its voltages in a test, for a cause that was not found. So only a grid with priced limits has the larger weight, and no plan has it. Since d320f001 it also needs [a preceding solution without a collapse](#paired-runs-on-unseen-seeds).
 
 | Further change | Evidence | Its own gain |
 |---|---|---|
@@ -72,13 +72,47 @@ The shared solve had half the price. Duties under priced limits were never stabl
 **The shared solve was removed, because the lost duties are real.** In a one-line feeder at the default prices, one phase has a mild overload after five minutes and a deep one after ten. The plan sold the battery's
 energy at 108 kW instead of 50, and the next interval was `degraded` with an empty battery. With three overloaded phases, the solves that started from the shared one found a duty of −98 kW instead of 83.
 A power flow without any excess does hold for milder conditions, so that shortcut is sound.
+On 60 feeders of seed 95030, the CPU ms per feeder with separate intervals, the shared solve and the shared power flow (5fb58101) were 8.5, 6.0 and 7.2 at 8:30; 11.4, 9.1 and 10.3 at 16:30; and 15.8, 11.7 and 15.8 at 18:30.
+The shared solve lost 6 of 213 duties there, and the shared power flow none.
 
 **The goal of a few core-seconds is missed.** Starting from the feeder's last iterate saved at most 17%, and was dropped. Overrides are 1.5 ms, and the rest is Newton steps and their setup.
 Carrying the duty's iterate between forecasts, or interpolating between two intervals, was not tried.
 
+## Paired runs on unseen seeds
+
+These are `real_day --secure --look-ahead 0 --local` with 20 or 40 feeders. Every forecast was published. On `case2000_goc`, rating A applies after outages, and every result is `unresolved`.
+A cell has the cold interval's iterations / outages without a power flow / cost with penalties in million $/h, the last as the mean of one or two intervals. A collapse hides its outage's penalties, so a lower cost is not better.
+
+| Seed, hour | 791859b1 | 514000ce, at a weight of 0.1 | At 0.03, as in d320f001 | At 0.03, without the pass at 1e-3 |
+|---|---|---|---|---|
+| 95001, 9 | 188 / 17 / 6.4 | 66 / 579 / 0.6 | 175 / 19 / 6.4 | 175 / 19 / 6.4 |
+| 95006, 14 | 216 / 468 / 7.1 | 144 / 626 / 0.6; 7 unpriced | 223 / 422 / 7.6 | 227 / 422 / 7.2; a warm pass failed |
+| 95010, 3 | 256 / 417 / 7.8 | 329 / 468 / 7.4; 1 unpriced | 284 / 474 / 7.4; 3 unpriced | 215 / 474 / 7.3; 1 unpriced |
+| 95014, 20 | 71 / 2 / 9.6 | 75 / 2 / 9.6 | 71 / 2 / 9.6 | |
+| 95050, 9 | 226 / 10 / 7.9 | | 227 / 6 / 7.9 | |
+| 95051, 10 | 270 / 163 / 6.3 | | 184 / 185 / 6.3 | |
+| 95052, 8 | 214 / 6 / 6.5 | | 160 / 5 / 8.6; a pass failed, 49 unpriced | The same |
+| 95053, 11 | 212 / 218 / 2.4 | | 205 / 269 / 2.4 | |
+| 95054, 16 | 173 / 193 / 5.1 | | 225 / 3 / 5.3 | |
+| 95055, 9 | 223 / 665 / 0.4; a run failed | | 176 / 47 / 6.9 | |
+
+**The weight of 0.1 now needs a preceding solution without a collapse** (d320f001). It had more collapses than 791859b1 on three seeds of four, and the secure day has none, so its warm intervals keep the gain.
+That is a precaution, not a proof: the count of collapses is chaotic in every version, as seeds 95055 and 94412 show. The pass at 1e-3 stays, since no seed was clearly better without it.
+At 0.03, two seeds of ten still have unpriced overloads, against none at 791859b1. The cause was not found; the early screening's tolerance was not varied.
+
+| Sums of cold; warm iterations | 791859b1 | 514000ce | d320f001 |
+|---|---|---|---|
+| `2742_goc`, seeds 95005 and 95013, without collapses | 89; 112 | 115; 68 | 91; 55 |
+| `500_goc`, seed 95009, without collapses | 187; 401 | 229; 465 | 127; 294 |
+| `rts_gmlc` with 12 feeders, seed 95004, without collapses | 49; 993 | 201; 1,039 | 49; 1,035 |
+| `2312_goc`, seeds 95003 and 95008 | 93; 89 | 112; 76 | 93; 92 |
+| `793_goc`, seeds 95002, 95007 and 95011 | 221; 338 | 193; 365 | 214; 378 |
+
+There the statuses and collapses are equal, nothing is unpriced, and the costs with penalties differ by -0.21% to +0.08%. `security stressed --count 12 --seed 95500` has equal costs and 106 mean iterations at 791859b1 and with both changes.
+
 ## Open
 
-**The one unseen input got worse.** It is `case2000_goc` with 100 feeders, seed 94412, cold at 9:00. Rating A applies after outages there, and every result is `unresolved`.
+**The first unseen input got worse.** It is `case2000_goc` with 100 feeders, seed 94412, cold at 9:00. Rating A applies after outages there, and every result is `unresolved`.
 
 | Solver | Iterations | Outages without a power flow | Outages' penalties, $/h |
 |---|---|---|---|
