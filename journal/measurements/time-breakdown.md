@@ -185,6 +185,8 @@ The mean of 21.8 s has 9.1 of the plan, 3.5 of screenings, 3.1 of steps and 1.8 
 
 ## Several machines
 
+[A later run](secure-day-on-many-machines.md) repeated this comparison without its flaws.
+
 One machine cannot answer this: **where does the secure day's time go across real machines, and do 128 cores cut its slowest forecasts to 0.6 of those on 32?**
 
 **No, not as measured: the slowest forecast took 17.8 s on 128 cores and 13.1 s on 32.** The comparison is too disturbed to give a ratio. Perfect scaling of
