@@ -178,6 +178,8 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Full-scale measurements of N-1 security and the faster solver](measurements/one-run-at-full-scale.md)
 - [Where a feeder's interval goes](measurements/feeder-profile.md)
 - [Where the time goes](measurements/time-breakdown.md)
+- [The whole as-found day at full scale](measurements/as-found-day.md)
+- [The figures of earlier commits](measurements/earlier-figures.md)
 - [The secure day on many machines](measurements/secure-day-on-many-machines.md)
 
 ## Bugs found in 7f6e97a7

@@ -131,7 +131,7 @@ progress.
 
 ## Results
 
-[docs/performance.md](../../docs/performance.md#convergence-and-optimality) has the figures, from machines with 8 cores. The last
+[Another entry](../measurements/earlier-figures.md#convergence-and-optimality) has the figures, from machines with 8 cores. The last
 three solver commits change only runs that stall or have almost flat costs.
 
 | Workload | Commit | Target | Outcome |

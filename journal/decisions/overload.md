@@ -3,7 +3,7 @@
 At 234be93, 100 readers that fetched their feeder by forecast time, or 40 small grids submitting at once, stopped all
 publication, and the outage outlived its cause. Raising the hedge delays to 5 s removed it, which pointed at a feedback:
 a slow etcd request was hedged, the loser was cancelled, cancelling an HTTP/1.1 request closed its TLS connection, and the
-new handshakes slowed etcd further. Current figures are in [performance](../../docs/performance.md#overload).
+new handshakes slowed etcd further. The figures are in [another entry](../measurements/earlier-figures.md#overload).
 
 ## etcd (246f054)
 

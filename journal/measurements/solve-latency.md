@@ -8,7 +8,7 @@ The [globalized solver](../decisions/globalization.md) (f49a5b1) had not been ti
 
 ## Measurements
 
-The method is that of [performance](../../docs/performance.md#the-main-job): three alternating runs on an idle machine with
+The method is that of [the main job](earlier-figures.md#the-main-job): three alternating runs on an idle machine with
 32 cores, 15 warm forecasts per version. Cells are p50; maximum. Each row has a new seed, so rows do not isolate a change.
 
 | Commit | Seed | Generated, s | Iterations | 234be93, s | Iterations | Real day, s |

@@ -174,6 +174,9 @@ The mean of 21.8 s has 9.1 of the plan, 3.5 of screenings, 3.1 of steps and 1.8 
 
 ## What stands in the way
 
+This is the state at 0ba49240. [The plan](../decisions/plan-latency.md), [the master](../decisions/master-speed.md), [the secured interval](../decisions/secure-interval-speed.md) and
+[rounding](../decisions/rounding.md) have the later work on these obstacles, with the cause of the slow rounding.
+
 | Obstacle | Measurement | What would remove it |
 |---|---|---|
 | The plan runs on the coordinator alone | 10.7 of the secure day's 22.3 s, with every worker idle. A warm plan took 17-36 iterations, and two rejected searches 26 and 30 more | Fewer iterations, or its intervals on the workers |
