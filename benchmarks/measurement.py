@@ -2,6 +2,8 @@
 
 import json
 import math
+import multiprocessing
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +18,13 @@ class ProcessGroup(Protocol):
 
 def sum_cpu_seconds(cluster: ProcessGroup) -> float:
     return _sum_over_processes(cluster, lambda process: sum(process.cpu_times()[:4]))
+
+
+def read_cpu_clock() -> float:
+    """Return the CPU seconds of this process and its running children, such as those of a ``LocalSolver``."""
+    # Linux's clock_getcpuclockid(pid), which Python does not expose. psutil's resolution is only 10 ms.
+    clock_ids = [(~child.pid << 3) | 2 for child in multiprocessing.active_children() if child.pid]
+    return time.process_time() + sum(map(time.clock_gettime, clock_ids))
 
 
 def sum_memory_gib(cluster: ProcessGroup) -> float:

@@ -153,7 +153,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The baseline](measurements/baseline.md)
 - [The real day](measurements/real-day.md)
 - [The monolithic Ipopt oracle and peers](measurements/oracle.md)
-- [Speed against Ipopt](measurements/peers.md)
+- [Speed against Ipopt and lightsim2grid](measurements/peers.md)
 - [The latency of the globalized solver](measurements/solve-latency.md)
 - [The cost of an interval outside the feeders' steps](measurements/interval-cost.md)
 - [The phases of a forecast outside its solve](measurements/fixed-phases.md)

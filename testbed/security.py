@@ -64,7 +64,7 @@ def evaluate_security(network, policy, solution):
     return SecurityOutcome(penalty, unpriced, int((~findings.outages.is_converged).sum()))
 
 
-def solve_reference(network, policy, solution):
+def solve_reference(network, policy, solution, **options):
     """Return the monolithic optimum near ``solution``, over the outages that have a power flow there."""
     task, phasors = NetworkScreening(network, policy), {}
 
@@ -72,4 +72,4 @@ def solve_reference(network, policy, solution):
         phasors.update(zip(states.outage.tolist(), states.voltage_pu.copy(), strict=True))
 
     OutageScreener(task.create_point(solution)).screen_outages(ScreeningQuery(task.outages), keep_states)
-    return solve_secure_opf(network, policy, solution, dict(sorted(phasors.items())))
+    return solve_secure_opf(network, policy, solution, dict(sorted(phasors.items())), **options)

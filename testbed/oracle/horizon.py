@@ -4,6 +4,7 @@ It shares no code with ``tdopf.solver``. A battery's charge and discharge are se
 lower bound where doing both at once pays. ``charging`` then selects one of them in each interval.
 """
 
+import time
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -36,6 +37,7 @@ class HorizonOptimum(NamedTuple):
     generator_p_mw: np.ndarray  # [interval, generator]
     battery_p_mw: np.ndarray
     price_per_mwh: np.ndarray  # [interval, bus in service]
+    solve_seconds: float  # The CPU time of Ipopt alone, without building the model.
 
 
 def solve_horizon(horizon, exact=None, *, charging=None, binding_mw=None, **options):
@@ -70,7 +72,9 @@ def solve_horizon(horizon, exact=None, *, charging=None, binding_mw=None, **opti
         program.add_constraints(rows, lower=fixed_mw - _FIXED_TOLERANCE_MW, upper=fixed_mw + _FIXED_TOLERANCE_MW)
 
     solver = create_ipopt_solver(differentiate_program(program), options)
+    start_time = time.process_time()
     output = solver(**program.build_arguments())
+    solve_seconds = time.process_time() - start_time
     if not solver.stats()["success"]:
         raise IpoptError(solver.stats()["return_status"])
     x, multipliers, network = output["x"].full().ravel(), output["lam_g"].full().ravel(), horizon.networks[0]
@@ -79,7 +83,7 @@ def solve_horizon(horizon, exact=None, *, charging=None, binding_mw=None, **opti
         network.base_mva * weights[:, None]
     )
     outputs = (np.array([each @ x for each in expressions]) for expressions in (generator_mw, battery_mw))
-    return HorizonOptimum(float(output["f"]) * durations.mean(), *outputs, prices)
+    return HorizonOptimum(float(output["f"]) * durations.mean(), *outputs, prices, solve_seconds)
 
 
 def _build_interval(horizon, exact, interval):

@@ -60,7 +60,7 @@ class MonolithicResult(CombinedSolution):
     secondary_cost: float
     iteration_count: int
     variable_count: int
-    solve_seconds: float  # Ipopt alone, without building the model.
+    solve_seconds: float  # The CPU time of Ipopt alone, without building the model.
 
 
 def solve_monolithic_grid(grid, forecast=None, **options):
@@ -93,9 +93,9 @@ class CombinedModel:
 
     def run_ipopt(self, start, options):
         solver = create_ipopt_solver(differentiate_program(self.program), options)
-        start_time = time.perf_counter()
+        start_time = time.process_time()
         output = solver(**self.program.build_arguments() | start)
-        seconds, statistics = time.perf_counter() - start_time, solver.stats()
+        seconds, statistics = time.process_time() - start_time, solver.stats()
         return IpoptRun(output, statistics["return_status"], statistics["iter_count"], seconds)
 
     def build_result(self, runs):
@@ -161,7 +161,7 @@ def solve_monolithic(
         runs.append(run := combined.run_ipopt(start, options))
         if not run.has_succeeded:
             reduction = (solved_width_pu / width_pu) ** 0.5
-            if not start or reduction < 1.1 or run.status == "Maximum_WallTime_Exceeded":
+            if not start or reduction < 1.1 or run.status.endswith("Time_Exceeded"):
                 raise IpoptError(run.status)
             continue
         result = combined.build_result(runs)

@@ -6,6 +6,7 @@ side. Each solve fixes those modes. A bus whose mode restricts the optimum then 
 It supports one island with plain generators and ratings, and is meant for up to about 120 buses.
 """
 
+import time
 from typing import NamedTuple
 
 import numpy as np
@@ -32,10 +33,14 @@ _KINK_MULTIPLIER = 1e-4  # Per pu, as a part of the objective.
 class SecureOptimum(NamedTuple):
     total_cost: float  # $/h, with the penalties.
     price_per_mwh: np.ndarray
+    solve_seconds: list[float]  # The CPU time of Ipopt alone, for each solve with fixed modes.
 
 
-def solve_secure_opf(network, policy, start, phasors_by_outage):
-    """Return the local optimum near the solution ``start``, whose state after each outage index is given."""
+def solve_secure_opf(network, policy, start, phasors_by_outage, **options):
+    """Return the local optimum near the solution ``start``, whose state after each outage index is given.
+
+    ``options`` are Ipopt's. No further solve starts once their total time exceeds its ``max_cpu_time``.
+    """
     buses, bus_count, count = network.buses, len(network.buses.number), len(phasors_by_outage)
     groups = dict.fromkeys(("outage_angle", "voltage_change", "outage_q"), count * bus_count)
     groups |= {"slack": count, "flow_excess": len(network.branches.from_index), "voltage_excess": 2 * bus_count}
@@ -59,13 +64,15 @@ def solve_secure_opf(network, policy, start, phasors_by_outage):
         controls.append(_add_outage(program, limited, start, index, outage, phasor))
     q_index, change_index, lowest, highest, mode = (np.concatenate(column) for column in zip(*controls, strict=True))
     program.costs = [_OBJECTIVE_SCALE * each for each in program.costs]
-    options = {"tol": 1e-7, "mu_init": 1e-3, "bound_relax_factor": 1e-9}
-    solver, best = create_ipopt_solver(differentiate_program(program), options), None
+    options = {"tol": 1e-7, "mu_init": 1e-3, "bound_relax_factor": 1e-9} | options
+    solver, best, solve_seconds = create_ipopt_solver(differentiate_program(program), options), None, []
     for _ in range(_MODE_ROUND_LIMIT):
         program.lower[q_index], program.upper[q_index] = np.where([mode > 0, mode >= 0], highest, lowest)
         program.lower[change_index] = np.where(mode > 0, -0.9, 0)
         program.upper[change_index] = np.where(mode < 0, 0.9, 0)
+        start_time = time.process_time()
         result = solver(**program.build_arguments())
+        solve_seconds.append(time.process_time() - start_time)
         if not solver.stats()["success"] or (
             best and float(result["f"]) / _OBJECTIVE_SCALE > best.total_cost * 0.999999
         ):
@@ -74,11 +81,12 @@ def solve_secure_opf(network, policy, start, phasors_by_outage):
         price = np.zeros(bus_count)
         for first, is_live in balances:
             price[is_live] += result["lam_g"].full()[first : first + is_live.sum(), 0] / network.base_mva
-        best, program.start = SecureOptimum(float(result["f"]) / _OBJECTIVE_SCALE, price / _OBJECTIVE_SCALE), x
+        best = SecureOptimum(float(result["f"]) / _OBJECTIVE_SCALE, price / _OBJECTIVE_SCALE, solve_seconds)
+        program.start = x
         reached = np.where(abs(multiplier[q_index]) > _KINK_MULTIPLIER, np.sign(multiplier[q_index]), 0)
         returns = (abs(x[change_index]) < _KINK_DISTANCE_PU) & (mode * multiplier[change_index] > _KINK_MULTIPLIER)
         previous, mode = mode, np.where(mode == 0, reached, mode * ~returns)
-        if (mode == previous).all():
+        if (mode == previous).all() or sum(solve_seconds) > options.get("max_cpu_time", np.inf):
             break
     if best is None:
         raise RuntimeError(f"Ipopt ended with {solver.stats()['return_status']}")
