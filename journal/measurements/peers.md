@@ -163,3 +163,6 @@ At the same commit, with `--processes 1`, in one run each. All but the first are
 | `discrete intervals --seed 97206 --grids 3` | 600 of 600 published, none with held devices | p50 16, p99 25, maximum 28 |
 | `optimality --first-seed 97220 --grids 30 --many-feeder-grids 0` | 29 within 4e-8 of Ipopt's minimum. On one, Ipopt's cold start fails, and it confirms a local minimum | |
 | `infeasible --seed 97205 --buses 500 --feeders 100 --repeats 1` | All 10 verdicts name every cause and no bystander. Nine take at most 1.5 times a cold solve. **`threshold f0058` takes 5.1 times, and misses the target of 2** | 14-40, and 363 for that one |
+
+Two results were repeated at `791859b1`. There `threshold f0058` takes 194 iterations and 3.1 times a cold solve, so that miss is older, but has grown. The other two thresholds take the same
+iterations at both commits. On the first grid of `discrete intervals`, the mean is 16.5 iterations at `791859b1` and 16.2 at `7babdcbb`, at the same mean cost. The median of 9 that an earlier release had on seed 9508 was not measured again.
