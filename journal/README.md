@@ -181,6 +181,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The whole as-found day at full scale](measurements/as-found-day.md)
 - [The figures of earlier commits](measurements/earlier-figures.md)
 - [The secure day on many machines](measurements/secure-day-on-many-machines.md)
+- [Six ranges of the secure day, and its gain over 791859b1](measurements/secure-day-final.md)
 
 ## Bugs found in 7f6e97a7
 
