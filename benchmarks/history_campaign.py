@@ -28,7 +28,7 @@ def main() -> None:
     parser.add_argument("--slow", choices=list(SLOW_FAULTS), help="inject only a slow link or disk")
     parser.add_argument("--part", type=int, choices=(0, 1), help="inject half of the faults, as one test does")
     parser.add_argument("--secure", type=int, default=0, metavar="BUSES", help="a closed loop with N-1 and look-ahead")
-    parser.add_argument("--fault", action="append", default=[], help="inject only the faults that are named")
+    parser.add_argument("--fault", action="append", default=[], help="inject only these faults, in this order")
     options = parser.parse_args()
     part = (0, 1) if options.part is None else (options.part, 2)
     scenario = Scenario(

@@ -228,7 +228,7 @@ class Scenario:
     part_count: int = 1
     # With any, the only workload is a closed loop on a secure grid. From 167, a plan is screened after publication.
     secure_bus_count: int = 0
-    fault_names: tuple[str, ...] = ()  # If there are any, no other fault is injected.
+    fault_names: tuple[str, ...] = ()  # If there are any, only these are injected, in this order.
 
     @property
     def is_secure(self) -> bool:

@@ -175,7 +175,7 @@ class ClosedLoopWorkload(StudyWorkload):
             (0.1, [{"feeder": feeder or head["feeder"], "element": "feeder", "in_service": False}]),
             (0.2, [{"element": generator.choice(outages), "in_service": False}]),
             (0.3, [{"element": INTERFACE, "flow_max_mw": flow_mw - 0.5}]),
-            (0.1, [{"element": ZONE, "requirement_mw": sum(limits.p_max_mw.values()) / 3}]),
+            (0.1, [{"element": ZONE, "requirement_mw": sum(limits.p_max_mw.values()) * generator.uniform(0.3, 0.8)}]),
             (0.1, [{"element": f"gen.{loaded_row}", "in_service": False}]),  # The others may not ramp up in time.
         ]
         return [row for probability, rows in choices if generator.random() < probability for row in rows]
