@@ -166,6 +166,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [An independent check of the model and the importers](measurements/independent-model-check.md)
 - [The headline measurements](measurements/headline-measurements.md)
 - [An independent audit under faults](measurements/fault-audit.md)
+- [The audit of a secure grid under faults](measurements/secure-audit.md)
 - [A grid and a day that were kept out of development](measurements/unseen-grid-audit.md)
 - [Checking the upgrade from 0.1.0](measurements/upgrade-check.md)
 - [Checking the upgrade to directory version 3, and the installation](measurements/upgrade-check-version-3.md)

@@ -32,12 +32,12 @@ a priority forecast is pending, and the other workloads nearly always have one. 
 |---|---|
 | A repeated upload of a batch has a timeout of 9 s | The first attempt keeps 3 s, so uploads are still abandoned in that pause |
 | A cycle's two batches, and the tables of each, are submitted concurrently | The requests are the same, and now also race with each other |
-| Each partition campaign is two tests, with every second fault | Each has a fault of the majority, a restoration, and all coverage requirements of the whole. A fault no longer follows those of the other half |
+| Each partition campaign is two tests, with every second fault | Each has a fault of the majority, a restoration, and all coverage requirements of the whole. A fault no longer follows those of the other half, and [none follows the erasure](secure-audit.md#the-halves-of-the-partition-campaigns) |
 
 At a load average of 30-46, the halves with sites take 207 and 206 s, and a minority's fault 19-34 s instead of 52-221 s. Those of three hosts take 181-256 s. The changes were not measured apart.
 With one cycle in a fault, the only withdrawn study was once published first, which the coverage check reported. A cycle now repeats that withdrawal until one succeeds.
 A campaign uses 5.2-5.8 cores, of which etcd has a quarter and the gateways a fifth.
 
-**Not covered.** Model versions, ramp limits, the admin token's rotation, old disks and
+**Not covered.** Ramp limits are in the [secure campaign](secure-audit.md). No campaign has model versions, the admin token's rotation, old disks or
 several storage groups. A restored grid is not compared if it was deleted or added during the backup. The rule about tags still
 relies on the coordinators' audit logs, and requires the rounds of every result there.
