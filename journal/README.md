@@ -180,6 +180,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Where a feeder's interval goes](measurements/feeder-profile.md)
 - [Where the time goes](measurements/time-breakdown.md)
 - [The whole as-found day at full scale](measurements/as-found-day.md)
+- [A larger network, and the generated grid against 7f6e97a7](measurements/larger-network-and-release.md)
 - [The figures of earlier commits](measurements/earlier-figures.md)
 - [The secure day on many machines](measurements/secure-day-on-many-machines.md)
 - [Six ranges of the secure day, and its gain over 791859b1](measurements/secure-day-final.md)
