@@ -29,7 +29,7 @@ from tdopf.local.solve import LocalSolver
 from tdopf.model.forecast import Forecast, apply_overrides
 from tdopf.model.grid import Feeder, Grid
 from tdopf.model.plan import Horizon
-from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead import planner as plan_builder
 from testbed.oracle.horizon import ExactFeeders, HorizonOptimum, solve_horizon
 from testbed.oracle.monolithic import IpoptError
 from testbed.real_day.feeders import PUBLIC_MODELS
@@ -72,7 +72,10 @@ def measure_regrets(
     grid: Grid, day: RealDay, index: int, minutes: int, is_cold: bool, **ipopt_options: object
 ) -> tuple[HorizonOptimum, dict[str, float]]:
     """Return the reference, and the regrets with and without a plan. Another interval precedes it."""
-    with LocalSolver(grid, 1) as solver, mock.patch.object(policy, "solve_plan", wraps=policy.solve_plan) as planner:
+    with (
+        LocalSolver(grid, 1) as solver,
+        mock.patch.object(plan_builder, "solve_plan", wraps=plan_builder.solve_plan) as planner,
+    ):
         files = solver.solve_forecast(parse_forecast(day.encode_forecast(index - 1, minutes, 0.0), solver.index))
         day.advance_storage(files["ders.parquet"])
         forecast, initial_state = (

@@ -10,12 +10,16 @@ See journal/decisions/look-ahead-policy.md.
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from typing import Any
 from unittest import mock
 
 from benchmarks.real_day.__main__ import main
+from tdopf.formats.forecast.initial_state import InitialState
+from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
-from tdopf.results.lifecycle import create_case
+from tdopf.results.lifecycle import Case, create_case
 from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead.planner import Planner
 
 
 def advance_forecast(forecast: Forecast) -> Forecast:
@@ -29,19 +33,16 @@ def advance_forecast(forecast: Forecast) -> Forecast:
 def plan_between_forecasts() -> Iterator[None]:
     previous: list[Forecast] = []
 
-    class EarlyPlanner(policy._Planner):
-        async def solve_with_plan(self) -> policy.SolvedCase:
-            self.submitted = self._forecast
-            if previous:
-                self._forecast = advance_forecast(previous.pop())
-                self._case = create_case(self._case.header, self._forecast, self._state, self._case.identity)
-            previous.append(self.submitted)
-            return await super().solve_with_plan()
+    def create_planner(index: GridIndex, submitted: Forecast, state: InitialState | None, case: Case) -> Planner:
+        class EarlyPlanner(Planner):
+            def _create_case(self, *arguments: Any) -> Case:
+                return Planner(index, submitted, state, case)._create_case(*arguments)
 
-        def _create_case(self, forecast: Forecast, rows: object) -> policy.Case:
-            return super()._create_case(replace(self.submitted, warnings=forecast.warnings), rows)
+        forecast = advance_forecast(previous.pop()) if previous else submitted
+        previous.append(submitted)
+        return EarlyPlanner(index, forecast, state, create_case(case.header, forecast, state, case.identity))
 
-    with mock.patch.object(policy, "_Planner", EarlyPlanner):
+    with mock.patch.object(policy, "Planner", create_planner):
         yield
 
 

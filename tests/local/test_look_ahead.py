@@ -15,7 +15,7 @@ from tdopf.local import solve
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.plan import PlanFailure, PlanFailureCause
-from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead import planner, policy
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.service import format_interval, run_tdopf, write_grid
@@ -125,7 +125,7 @@ def test_stored_terms_repeat_the_case_without_a_plan(ramped_grid, monkeypatch):
     files = solve_grid(ramped_grid, forecast, forecast_digest="peak")
     other = solve_grid(ramped_grid, None, initial_state=files[INITIAL_STATE_FILE], forecast_digest="other")
     assert read_column(other, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
-    monkeypatch.delattr(policy, "solve_plan")
+    monkeypatch.delattr(planner, "solve_plan")
     replayed = solve_grid(ramped_grid, forecast, initial_state=files[INITIAL_STATE_FILE], forecast_digest="peak")
     for name in ("digest", "objective", "look_ahead_minutes", "initial_state_digest"):
         assert read_summary(replayed)[name] == read_summary(files)[name]
@@ -162,7 +162,7 @@ def raise_error(*_, **__):
     raise ZeroDivisionError
 
 
-def replace_transfer(solve_plan=policy.solve_plan, **values):
+def replace_transfer(solve_plan=planner.solve_plan, **values):
     def solve_and_replace(*arguments, **options):
         plan = solve_plan(*arguments, **options)
         arrays = {f"generator_{name}": np.full(3, value) for name, value in values.items()}
@@ -186,7 +186,7 @@ def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkey
         monkeypatch.setattr(policy, "monotonic", count(0, 20).__next__)
         monkeypatch.setattr(solve, "TimeBudget", lambda: fault)
     else:
-        monkeypatch.setattr(policy, "solve_plan", fault)
+        monkeypatch.setattr(planner, "solve_plan", fault)
     files = solve_rows(ramped_grid, PEAK)
     assert read_column(files, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
     (warning,) = read_summary(files)["warnings"]
@@ -208,7 +208,7 @@ def test_alternative_plans_with_the_previous_forecast(ramped_grid):
 
 @pytest.mark.parametrize(("settings", "reason"), [({"shortage": {}}, "load was shed"), ({}, "was infeasible")])
 def test_ranges_that_leave_a_deficit_are_dropped(tmp_path, monkeypatch, settings, reason):
-    monkeypatch.setattr(policy, "solve_plan", replace_transfer(p_max_mw=45.0))
+    monkeypatch.setattr(planner, "solve_plan", replace_transfer(p_max_mw=45.0))
     summary = read_summary(solve_rows(read_two_bus_grid(tmp_path, **settings), PEAK))
     assert (summary["unserved_mw"], summary["look_ahead_minutes"]) == (0, 10)
     assert "are not applied" in summary["warnings"][0] and reason in summary["warnings"][0]
@@ -265,7 +265,7 @@ def test_piecewise_cost_of_a_transmission_battery_gives_its_offers(tmp_path, poi
 def test_large_plan_is_screened_between_forecasts(tmp_path, monkeypatch):
     security, ramps = {"outages": ["branch.*"], "rating": "A"}, {"generator_ramps": "element,ramp_mw\ngen.3,20"}
     grid = read_two_bus_grid(tmp_path, "mpc.branch(:, 6) = 160;", ramps, security=security)
-    monkeypatch.setattr(policy, "solve_plan", partial(policy.solve_plan, options=LARGE_PLAN_OPTIONS))
+    monkeypatch.setattr(planner, "solve_plan", partial(planner.solve_plan, options=LARGE_PLAN_OPTIONS))
 
     def solve_sequence(is_prepared):
         with LocalSolver(grid, 1) as solver:

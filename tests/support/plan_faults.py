@@ -7,7 +7,7 @@ from functools import partial
 
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.coordinator.cases.executor import ClusterExecutor
-from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead import planner
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.plan.solve import PLAN_OPTIONS
 
@@ -20,7 +20,7 @@ LARGE_PLAN_OPTIONS = replace(PLAN_OPTIONS, security=SecurityOptions(exact_bus_li
 
 
 def install_plan_faults(switch_directory):
-    solve_plan, limit_time, expirations = policy.solve_plan, ClusterExecutor.limit_time, []
+    solve_plan, limit_time, expirations = planner.solve_plan, ClusterExecutor.limit_time, []
     count_interruptions = transitions.count_interruptions
 
     def solve_with_faults(*arguments, **options):
@@ -53,4 +53,4 @@ def install_plan_faults(switch_directory):
         return 2 if (switch_directory / INTERRUPTED_SWITCH).exists() else count_interruptions(case)
 
     transitions.count_interruptions = count_interruptions_with_faults
-    policy.solve_plan, ClusterExecutor.limit_time = solve_with_faults, limit_time_with_faults
+    planner.solve_plan, ClusterExecutor.limit_time = solve_with_faults, limit_time_with_faults

@@ -23,7 +23,6 @@ from tdopf.results.look_ahead.policy import (
     LatePlan,
     PathObserver,
     PlanState,
-    SolvedCase,
     choose_preliminary_options,
     execute_case,
 )
@@ -31,6 +30,7 @@ from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.results.screening import ScreeningPool
+from tdopf.results.solved_case import SolvedCase
 from tdopf.solver.interface import IterationReport
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.warmup import load_kernels

@@ -6,7 +6,6 @@
 4. After publication, a large secured plan is screened for the N-1 rows of the next one.
 """
 
-import hashlib
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager
@@ -16,27 +15,23 @@ from time import monotonic
 from typing import Protocol, TypeVar
 
 import numpy as np
-import pyarrow as pa
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
-from tdopf.formats.forecast.plan_rows import build_plan_rows
 from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast, OverrideTable, join_advisory_overrides
 from tdopf.model.plan import Horizon, Plan, PlanFailure
-from tdopf.model.plan_terms import RANGE_COLUMNS
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
-from tdopf.results.look_ahead.horizon import ExactFeeders, build_horizon, list_offsets, record_exact_feeders
+from tdopf.results.look_ahead.acceptance import revise_terms
+from tdopf.results.look_ahead.horizon import ExactFeeders, record_exact_feeders
+from tdopf.results.look_ahead.planner import AppliedPlan, Planner, compute_inputs_digest
 from tdopf.results.look_ahead.reduction import ReducedFeeder
-from tdopf.results.look_ahead.tables import build_term_rows, encode_plan, list_der_batteries
 from tdopf.results.look_ahead.time_budget import TimeBudget
-from tdopf.results.pipeline import FeederResult
 from tdopf.results.screening import ScreeningPool
-from tdopf.results.security import CaseScreening
-from tdopf.solver.interface import InfeasibleError, MasterResult, SolveError
+from tdopf.results.solved_case import SolvedCase
+from tdopf.solver.interface import SolveError
 from tdopf.solver.master.path import Outcome, SolvePath
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.plan.solve import solve_plan
 
 logger = logging.getLogger(__name__)
 
@@ -45,8 +40,6 @@ T = TypeVar("T")
 FALLBACK_WARNING = "the case is solved without its look-ahead plan"
 _SECURITY_TIME_FACTOR = 1.5  # A secured solve is expected to take this multiple of the preliminary one's time.
 _PRELIMINARY_SEARCH_DIVISOR = 4
-_POWER_TOLERANCE_MW = 1e-2
-_WITHHOLDING_PRICE_FRACTION = 0.4  # Of the price of lost load. A plan's opportunity costs start at up to half of it.
 
 # It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
 PathObserver = Callable[[SolvePath], None]
@@ -68,12 +61,6 @@ class PlanState:
     exact_feeders: ExactFeeders | None = None
     warm_start: bytes | None = None
     solve_seconds: float = 0.0  # Of its binding solve, unless that was cold.
-
-
-@dataclass(frozen=True, slots=True)
-class SolvedCase:
-    master: MasterResult
-    feeder_results: Sequence[FeederResult]
 
 
 class CaseExecutor(Protocol):
@@ -125,10 +112,6 @@ def choose_preliminary_options(options: SolverOptions) -> SolverOptions:
     return replace(options, search_work_limit=options.search_work_limit // _PRELIMINARY_SEARCH_DIVISOR)
 
 
-def compute_inputs_digest(identity: CaseIdentity) -> str:
-    return hashlib.sha256(f"{identity.model_digest}:{identity.forecast_digest}".encode()).hexdigest()
-
-
 async def execute_case(
     executor: CaseExecutor,
     index: GridIndex,
@@ -150,7 +133,8 @@ async def execute_case(
         await executor.solve_binding(case, None)
         return None
     previous = previous or PlanState()
-    planner = _Planner(executor, index, forecast, state, case, previous, started, budget, previous.solve_seconds)
+    builder = Planner(index, forecast, state, case)
+    planner = _Planner(executor, builder, builder.case, previous, started, budget, previous.solve_seconds)
     try:
         solved = await planner.solve_with_plan()
     except Exception as error:
@@ -165,9 +149,7 @@ async def execute_case(
 @dataclass
 class _Planner:
     _executor: CaseExecutor
-    _index: GridIndex
-    _forecast: Forecast  # Without the initial state.
-    _state: InitialState | None
+    _planner: Planner
     _case: Case  # Without a plan.
     _previous: PlanState
     _started: float
@@ -202,33 +184,24 @@ class _Planner:
             raise _NoPlanError(f"with its terms, the binding interval failed: {error}") from error
 
     async def _apply_plan(self, horizon: Horizon, plan: Plan) -> SolvedCase:
-        """Drop the generators' terms that do harm. Offers alone cannot make a case infeasible."""
-        planned = await self._executor.compute(partial(self._add_plan, horizon, plan))
-        transfer, zeros = plan.transfer, np.zeros(len(horizon.ramp_mw_per_hour))
-        transfer = replace(transfer, generator_p_min_mw=zeros - np.inf, generator_p_max_mw=zeros + np.inf)
-        try:
-            solved = await self._solve_binding(planned, self._check_binding_time)
-            if not (_may_shed_for_plan(planned, solved.master, horizon, plan) and self._has_time_for_solves(1)):
-                return solved
-            transfer = replace(transfer, generator_cost_per_mwh=zeros, generator_cost_per_mw2h=zeros)
-            warning = "generator ranges and ramp costs are not applied: with them, load was shed"
-        except InfeasibleError:
-            if np.isnan(_get_ranges(planned)).all() or not self._has_time_for_solves(2):
-                raise
-            warning = "generator ranges are not applied: with them, the binding interval was infeasible"
-        add_plan = partial(
-            self._add_plan, horizon, replace(plan, transfer=transfer), f"the look-ahead plan's {warning}"
-        )
-        return await self._solve_binding(await self._executor.compute(add_plan), self._check_binding_time)
+        applied = AppliedPlan(horizon, plan, self._reduced)
+        while True:
+            case = await self._executor.compute(partial(self._planner.create_planned_case, applied))
+            try:
+                solved = await self._solve_binding(case, self._check_binding_time)
+                if not ((revised := revise_terms(applied, case, solved)) and self._has_time_for_solves(1)):
+                    return solved
+            except SolveError as error:
+                if not ((revised := revise_terms(applied, case, error)) and self._has_time_for_solves(2)):
+                    raise
+            applied = revised
 
     def _has_time_for_solves(self, count: int) -> bool:
         return self._budget.permits_solves(self._get_elapsed_seconds(), count * self._solve_seconds)
 
     async def solve_without_plan(self, reason: str) -> SolvedCase:
-        warnings = (*self._forecast.warnings, f"{FALLBACK_WARNING}: {reason}")
-        rows = build_plan_rows(0.0, compute_inputs_digest(self._case.identity))
         case = await self._executor.compute(
-            partial(self._create_case, replace(self._forecast, warnings=warnings), rows)
+            partial(self._planner.create_unplanned_case, f"{FALLBACK_WARNING}: {reason}")
         )
         return await self._solve_binding(case, None)
 
@@ -267,13 +240,13 @@ class _Planner:
         self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
 
     def _solve_plan(self, exact: ExactFeeders | None) -> tuple[Horizon, Plan]:
-        horizon = self._horizon = build_horizon(self._case.header, self._case.forecast, self._reduced, exact)
+        horizon = self._horizon = self._planner.build_horizon(self._reduced, exact)
 
         def check_continuation() -> None:
             self._executor.check_continuation()
             self._check_plan_time(None)
 
-        plan = self._solve_horizon(horizon, self._executor.screening_pool, check_continuation)
+        plan = self._planner.solve_horizon(horizon, self._warm_start, self._executor.screening_pool, check_continuation)
         if isinstance(plan, PlanFailure):
             raise _NoPlanError(plan.reason)
         return horizon, plan
@@ -282,40 +255,12 @@ class _Planner:
         self, horizon: Horizon, pool: ScreeningPool, check_continuation: Callable[[], None]
     ) -> bytes | None:
         check_continuation()
-        plan = self._solve_horizon(horizon, pool, check_continuation)
+        plan = self._planner.solve_horizon(horizon, self._warm_start, pool, check_continuation)
         return self._screen_plan(plan, pool, check_continuation) if isinstance(plan, Plan) else None
 
     def _screen_plan(self, plan: Plan, pool: ScreeningPool, check_continuation: Callable[[], None]) -> bytes:
         check_continuation()
-        return plan.refit_rows(self._create_screenings(pool)) if plan.refit_rows else plan.warm_start
-
-    def _create_screenings(self, pool: ScreeningPool) -> list[CaseScreening]:
-        header, forecast = self._case.header, self._case.forecast
-        policy = header.settings.security
-        return [CaseScreening(header, each, policy, pool) for each in (forecast, *forecast.advisory) if policy]
-
-    def _solve_horizon(
-        self, horizon: Horizon, pool: ScreeningPool, check_continuation: Callable[[], None]
-    ) -> Plan | PlanFailure:
-        screenings = self._create_screenings(pool)
-        return solve_plan(
-            horizon, self._warm_start, security=screenings, observe_iteration=lambda _: check_continuation()
-        )
-
-    def _add_plan(self, horizon: Horizon, plan: Plan, *warnings: str) -> Case:
-        forecast = replace(self._forecast, warnings=(*self._forecast.warnings, *warnings))
-        header, offsets = self._case.header, list_offsets(self._forecast)
-        batteries, digest = list_der_batteries(header, self._reduced), compute_inputs_digest(self._case.identity)
-        rows = build_term_rows(horizon, plan, batteries, float(offsets[-1]), digest)
-        return replace(
-            self._create_case(forecast, rows),
-            advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
-            plan_path=tuple(f"plan_{stage.removeprefix('plan_')}" for stage in plan.solve_path),
-        )
-
-    def _create_case(self, forecast: Forecast, rows: pa.Table) -> Case:
-        state = replace_plan_rows(self._index, self._state, rows)
-        return create_case(self._case.header, forecast, state, self._case.identity)
+        return self._planner.screen_plan(plan, pool)
 
     def _get_elapsed_seconds(self) -> float:
         return monotonic() - self._started
@@ -333,23 +278,3 @@ class _Planner:
         has_failed = any(entry.outcome is Outcome.FAILED for entry in path.entries)
         if has_failed and not self._budget.permits_failed_run(self._get_elapsed_seconds()):
             raise _NoPlanError("a run has failed, and the deadline is near")
-
-
-def _may_shed_for_plan(case: Case, master: MasterResult, horizon: Horizon, plan: Plan) -> bool:
-    """Return whether buses shed load while the plan withholds generation, or more than planned while a range binds."""
-    solution, transfer = master.unpriced_solution, plan.transfer
-    if not horizon.shortage or solution.shed_mva is None:
-        return False
-    p_mw, shed_mw = solution.generator_p_mw, solution.shed_mva.real.sum()
-    ramp_cost = transfer.generator_cost_per_mwh + 2 * transfer.generator_cost_per_mw2h * p_mw
-    is_withheld = ramp_cost > _WITHHOLDING_PRICE_FRACTION * horizon.shortage.lost_load_price_per_mwh
-    is_withheld &= p_mw < horizon.networks[0].generators.p_max_mw - _POWER_TOLERANCE_MW
-    has_active_range = (abs(p_mw - _get_ranges(case)) < _POWER_TOLERANCE_MW).any()
-    accepted_mw = 0.0 if is_withheld.any() else plan.unserved_mw[0] if has_active_range else np.inf
-    return bool(shed_mw > accepted_mw + _POWER_TOLERANCE_MW)
-
-
-def _get_ranges(case: Case) -> FloatArray:
-    """Return the MW [(lowest, highest), generator] that the plan sets, with NaN elsewhere."""
-    assert case.plan_terms is not None
-    return np.array([case.plan_terms.generator_columns[name] for name in RANGE_COLUMNS])

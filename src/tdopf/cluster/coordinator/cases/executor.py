@@ -48,9 +48,10 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.case_status import CaseKind
 from tdopf.model.forecast import OverrideTable
 from tdopf.results.lifecycle import Case
-from tdopf.results.look_ahead.policy import LatePlan, PathObserver, SolvedCase, choose_preliminary_options
+from tdopf.results.look_ahead.policy import LatePlan, PathObserver, choose_preliminary_options
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.pipeline import AssembledResult, FeederResult, TransmissionResult
+from tdopf.results.solved_case import SolvedCase
 from tdopf.solver.interface import FeederStateLostError, IterationReport, MasterResult
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
