@@ -139,7 +139,7 @@ def test_grid_is_not_imported_while_a_host_runs_an_earlier_release(tmp_path):
         return [event async for event in grid_upload.import_grid(gateway, "grid", tmp_path / "bundle")]
 
     gateway = MagicMock()
-    gateway.context.directory.are_hosts_upgraded.return_value = False
+    gateway.context.directory.have_hosts_reached.return_value = False
     gateway.context.config.hosts = [MagicMock()]
     gateway.context.rpc.call = AsyncMock(side_effect=RpcError("unknown method"))
     with pytest.raises(HttpError, match="until every host is upgraded"):

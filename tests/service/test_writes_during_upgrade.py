@@ -55,6 +55,25 @@ def test_gateway_refuses_until_the_last_host_reports_this_release(tmp_path):
             client.get_grid("main")
 
 
+def test_writes_of_directory_version_5_are_accepted_during_the_next_upgrade(tmp_path):
+    with (
+        start_deployment(tmp_path, "abcd", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster,
+        Client(cluster.urls[0], cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        cluster.get_host("c").stop()
+        for name in "abd":
+            cluster.get_host(name).directory.common_format_version_path.write_text("5\n")
+        cluster.stop_node("gateway-0")
+        cluster.start_node("gateway-0")
+
+        client.submit_forecast("main", encode_forecast(), format_interval(0), deadline=3600)
+        for write in REFUSED_WRITES:
+            write(client)
+        assert client.list_grids() == []
+        assert not cluster.get_host("d").directory.are_hosts_upgraded()
+
+
 def test_result_states_stored_energy_only_once_every_host_is_upgraded(tmp_path):
     """An earlier release would copy the column into an initial state, and solve the case without it."""
     with (

@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.monitoring import get_health
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.process import kill_if_paused
 from tdopf.cluster.runtime.upgrade import confirm_upgrade
+from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service import import_process
 from tdopf.service.errors import HttpError
 from tdopf.service.import_process import StoredModel
@@ -61,7 +62,8 @@ async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterato
 async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGenerator[ImportProgress | GridImport]:
     """Yield progress, then the outcome. Closing the generator stops an unfinished import, which changes nothing."""
     yield ImportProgress(0, None)
-    if not await confirm_upgrade(gateway.context):
+    # From 4, a model format has the number of the directory version that introduced it.
+    if not await confirm_upgrade(gateway.context, version=MODEL_FORMAT_VERSION):
         raise HttpError(409, f"grid {grid!r} cannot be added until every host is upgraded: some may not read its model")
     bundle_digest = await asyncio.to_thread(lambda: blake3().update_mmap(bundle_path).digest())
     if model := await _find_imported_model(gateway, grid, bundle_digest):

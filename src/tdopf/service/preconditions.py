@@ -187,8 +187,9 @@ def require_if_match(request: web.Request, action: str, resource: str) -> None:
         )
 
 
-async def require_upgraded_hosts(context: ClusterContext, action: str) -> None:
-    if not await confirm_upgrade(context):
+async def require_upgraded_hosts(context: ClusterContext, action: str, version: int = 5) -> None:
+    """Refuse ``action`` until every host has the directory ``version`` whose release first handled it safely."""
+    if not await confirm_upgrade(context, version=version):
         raise HttpError(
             409,
             f"{action} is refused until every host is upgraded, since a host of an earlier release could miss or undo "

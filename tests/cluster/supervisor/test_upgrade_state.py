@@ -66,8 +66,9 @@ def test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded(tmp
 
         cluster.start_host("d")
         wait_until(lambda: all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc"))
-        with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
-            read_blob("tdopf/2")
+        for protocol_name in ("tdopf/2", "tdopf/3"):
+            with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
+                read_blob(protocol_name)
         assert cluster.get_status().ready
 
 

@@ -8,7 +8,7 @@ from tdopf.cluster.transport.versions import PROTOCOL_NAMES, PROTOCOL_VERSION, S
 from tests.support.protocol_schema import SCHEMA_DIRECTORY, describe_methods, describe_type, is_compatible
 
 
-@pytest.mark.parametrize("version", [PROTOCOL_VERSION - 1, PROTOCOL_VERSION])
+@pytest.mark.parametrize("version", range(2, PROTOCOL_VERSION + 1))
 def test_every_call_of_a_supported_protocol_version_is_still_served_compatibly(version):
     recorded, current = json.loads((SCHEMA_DIRECTORY / f"{version}.json").read_text()), describe_methods()
     if version == 2:  # This optional field had a value only on a cluster's single host, whose nodes share one release.

@@ -119,7 +119,7 @@ async def restore_backup(
 
     store = GridStore(context.etcd, context.blobs)
     unused_ids = [await store.find_unused_id(grid.record.name, continues_lost_grid=False) for grid in snapshot.grids]
-    if not await announce_upgrade(context):
+    if not await announce_upgrade(context, max(snapshot.directory_format_version, 5)):
         raise ConflictError(
             "nothing was restored, because some host is unreachable or runs an earlier tdopf release: "
             "start, upgrade or remove it, or restore with that release"

@@ -24,7 +24,7 @@ from tdopf.model.errors import InputError
 logger = logging.getLogger(__name__)
 
 # Covers every file of the directory, etcd's records included. See docs/reference/stored-formats.md.
-DIRECTORY_FORMAT_VERSION = 5
+DIRECTORY_FORMAT_VERSION = 6
 _CONFIG_RESERVE_BYTES = 1 << 20
 
 

@@ -17,8 +17,10 @@ _TIMEOUT_SECONDS = 2.0
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 10.0
 
 
-async def confirm_upgrade(context: ClusterContext, own_host_name: str | None = None) -> bool:
-    """Return ``directory.are_hosts_upgraded()``, after asking the supervisors if it is still false.
+async def confirm_upgrade(
+    context: ClusterContext, own_host_name: str | None = None, *, version: int = DIRECTORY_FORMAT_VERSION
+) -> bool:
+    """Return ``directory.have_hosts_reached(version)``, after asking the supervisors if it is still false.
 
     A host cannot return to an earlier version, so one supervisor that has seen all hosts upgraded is sufficient.
     """
@@ -28,25 +30,25 @@ async def confirm_upgrade(context: ClusterContext, own_host_name: str | None = N
             return await context.rpc.call(host.address, method, None, timeout=_TIMEOUT_SECONDS)
         return 0
 
-    if context.directory.are_hosts_upgraded():
+    if context.directory.have_hosts_reached(version):
         return True
     hosts = [host for host in context.config.hosts if host.name != own_host_name]
     own_versions, common_versions = await asyncio.gather(
         asyncio.gather(*(fetch_version(host, GET_FORMAT_VERSION) for host in hosts)),
         asyncio.gather(*(fetch_version(host, GET_COMMON_FORMAT_VERSION) for host in hosts)),
     )
-    version = max([min(own_versions, default=DIRECTORY_FORMAT_VERSION), *common_versions])
-    context.directory.raise_common_format_version(min(version, DIRECTORY_FORMAT_VERSION))
-    return context.directory.are_hosts_upgraded()
+    common_version = max([min(own_versions, default=DIRECTORY_FORMAT_VERSION), *common_versions])
+    context.directory.raise_common_format_version(min(common_version, DIRECTORY_FORMAT_VERSION))
+    return context.directory.have_hosts_reached(version)
 
 
-async def announce_upgrade(context: ClusterContext) -> bool:
-    """Send the hosts' common version to the supervisors; return whether it is this release's and one has recorded it.
+async def announce_upgrade(context: ClusterContext, version: int = DIRECTORY_FORMAT_VERSION) -> bool:
+    """Send the hosts' common version to the supervisors; return whether it reaches ``version`` and one has recorded it.
 
     Hosts that were rebuilt from saved files have lost it, and cannot establish it again while any host is absent.
     """
-    is_upgraded = await confirm_upgrade(context)
+    await confirm_upgrade(context)
     addresses = [host.address for host in context.config.hosts]
-    version = context.directory.read_common_format_version()
-    replies = await context.rpc.gather_replies(addresses, RECORD_UPGRADE, version, _ANNOUNCEMENT_TIMEOUT_SECONDS)
-    return is_upgraded and bool(replies)
+    common_version = context.directory.read_common_format_version()
+    replies = await context.rpc.gather_replies(addresses, RECORD_UPGRADE, common_version, _ANNOUNCEMENT_TIMEOUT_SECONDS)
+    return context.directory.have_hosts_reached(version) and bool(replies)

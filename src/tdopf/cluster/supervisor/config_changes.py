@@ -44,7 +44,7 @@ async def update_config(
     current = await pull_config(context)
     updated = replace(change(current), revision=current.revision + 1)
     await validate_successor(current, updated)
-    if _has_sites(updated) and not _has_sites(current) and not await confirm_upgrade(context):
+    if _has_sites(updated) and not _has_sites(current) and not await confirm_upgrade(context, version=5):
         raise InputError("an earlier tdopf release cannot read a site or a witness: start and upgrade every host first")
     if len(updated.hosts) > 1 and current.get_nodes(Role.ETCD) and current.get_nodes(Role.STORAGE):
         await _store_single_clock_gaps(context)

@@ -212,7 +212,7 @@ class _ReplicaAddition:
         revisions = await context.rpc.gather_replies(addresses, GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS)
         if names := [host.name for host in config.hosts if revisions.get(host.address, 0) < config.revision]:
             return f"these hosts do not answer with revision {config.revision} of the configuration: {', '.join(names)}"
-        if not await confirm_upgrade(context):
+        if not await confirm_upgrade(context, version=5):
             return "some host runs an earlier tdopf release"
         statuses = await context.get_node_statuses(self._replicas)
         if names := [name for name, status in statuses.items() if not (status and status.is_ready)]:

@@ -8,12 +8,12 @@ from pathlib import Path
 
 import tdopf
 
-# The calls between any two nodes. Each tdopf version also speaks its predecessor's protocol, so that hosts can be
+# The calls between any two nodes. Each tdopf version also speaks its predecessors' protocols, so that hosts can be
 # upgraded one at a time. Peers agree on the protocol in the TLS handshake, by ALPN.
-PROTOCOL_VERSION = 3
-PROTOCOL_NAMES = [f"tdopf/{PROTOCOL_VERSION}", f"tdopf/{PROTOCOL_VERSION - 1}"]
+PROTOCOL_VERSION = 4
+PROTOCOL_NAMES = [f"tdopf/{version}" for version in range(PROTOCOL_VERSION, 1, -1)]
 # By earlier protocol: the first data directory version that the releases which speak no later protocol cannot open.
-SUPERSEDING_FORMAT_VERSIONS = {"tdopf/2": 5}
+SUPERSEDING_FORMAT_VERSIONS = {"tdopf/3": 6, "tdopf/2": 5}
 
 
 def _compute_build_id() -> str:
