@@ -88,11 +88,34 @@ class MasterResult:
     add_prices: Callable[[TransmissionSolution], TransmissionSolution]
     penalty: float = 0.0  # $/h, of the master's shed load and overloads. The objective omits it.
     feeder_windows_pu: FloatArray | None = None  # [(lowest, highest), feeder] bus voltage; see feeder/window.py.
+    has_deferred_screening: bool = False  # ``SolveControl.defers_screening`` has omitted a screening.
 
     @cached_property
     def solution(self) -> TransmissionSolution:
         """With prices, which cost as much as an iteration and which the feeders' finalization need not wait for."""
         return self.add_prices(self.unpriced_solution)
+
+
+@dataclass(frozen=True, slots=True)
+class IntermediateSolution:
+    """A converged iterate after which the solve continues. The feeders have its state until its observer returns."""
+
+    number: int  # From 1. It depends on neither the observer nor a loss of state.
+    precedes_run: bool  # A further run follows. Otherwise this is the first solution, which may also be the last.
+    has_deferred_screening: bool
+    build_result: Callable[[], MasterResult]
+
+
+@dataclass(frozen=True, slots=True)
+class SolveControl:
+    """How a caller with a deadline follows a solve. The solver itself reads no clock."""
+
+    defers_screening: bool = False  # The first run converges before any outage is screened.
+    # It gets the first solution, and the best one before each further run. It may raise an exception to end the solve.
+    observe_solution: Callable[[IntermediateSolution], None] | None = None
+
+
+NO_CONTROL = SolveControl()
 
 
 class SolveError(Exception):

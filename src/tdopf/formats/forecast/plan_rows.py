@@ -1,6 +1,7 @@
 """The rows of an initial state that hold a plan's terms, so that verification and replays need no plan."""
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -17,10 +18,42 @@ from tdopf.model.plan_terms import BATTERY_COLUMNS, TERM_COLUMNS, PlanTerms
 
 _PLAN_ELEMENT = "plan"
 PLAN_COLUMNS = (
-    Column("look_ahead_minutes", ColumnKind.NUMBER),  # This and the next are in the row of _PLAN_ELEMENT.
+    Column("look_ahead_minutes", ColumnKind.NUMBER),  # This and the next three are in the row of _PLAN_ELEMENT.
     Column("plan_inputs_digest"),
+    Column("stop_solution_number", ColumnKind.NUMBER),
+    Column("defers_screening", ColumnKind.BOOLEAN),
     *(Column(name, ColumnKind.NUMBER) for name in TERM_COLUMNS),
 )
+
+
+class StopPoint(NamedTuple):
+    """Where a solve that was cut short has ended. It applies to the inputs of the plan's ``inputs_digest``."""
+
+    solution_number: int | None = None  # See ``IntermediateSolution``. None is the end of the solve.
+    defers_screening: bool = False  # See ``SolveControl``.
+
+
+def add_stop_point(table: pa.Table, stop: StopPoint) -> pa.Table:
+    """Return an initial state's ``table``, which has a plan's rows, with ``stop`` in place of its own."""
+    is_other_row = table["look_ahead_minutes"].is_null().to_numpy()
+    numbers = np.full(len(table), stop.solution_number or np.nan)
+    columns = {
+        "stop_solution_number": pa.array(numbers, pa.float64(), mask=is_other_row | np.isnan(numbers)),
+        "defers_screening": pa.array(np.full(len(table), stop.defers_screening), mask=is_other_row),
+    }
+    table = table.drop_columns([name for name in columns if name in table.column_names])
+    for name, values in columns.items():
+        table = table.append_column(name, values)
+    return table
+
+
+def read_stop_point(table: pa.Table) -> StopPoint | None:
+    """Return what ``add_stop_point`` has added to ``table``, if anything."""
+    (row,) = table.filter(table["look_ahead_minutes"].is_valid()).to_pylist()
+    number, defers_screening = row.get("stop_solution_number"), row.get("defers_screening")
+    if number is not None and not (number >= 1 and float(number).is_integer()):
+        raise InputError(f"initial state: stop_solution_number is {number:g}; expected a whole number from 1")
+    return StopPoint(number and int(number), bool(defers_screening)) if number or defers_screening else None
 
 
 def build_plan_rows(

@@ -38,6 +38,7 @@ class SolvePath:
     round_count: int = 0
     is_cut_short: bool = False  # The search budget has omitted or interrupted a search.
     lost_iteration_count: int = 0  # Of the stages that were repeated after a loss of state.
+    solution_count: int = 0  # Of the intermediate solutions, without those of such stages.
 
     @property
     def effective_iteration_count(self) -> int:
@@ -52,10 +53,11 @@ class SolvePath:
 
     def repeat_after_state_loss(self, stage: str, execute_stage: Callable[[], T]) -> T:
         """Return the value of ``execute_stage``, which begins with a START. The pool limits the number of losses."""
-        initial_count = self.effective_iteration_count
+        initial_count, solution_count = self.effective_iteration_count, self.solution_count
         while True:
             try:
                 return execute_stage()
             except FeederStateLostError:
                 self.record_stage(stage, Outcome.STATE_LOST)
                 self.lost_iteration_count = self.iteration_count - initial_count
+                self.solution_count = solution_count

@@ -53,7 +53,10 @@ SCREENING, SECURED = "screening", "secured"
 class SecurityPasses:
     """The passes of a run depend only on its iterates, so a run that is repeated has the same ones."""
 
-    def __init__(self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows) -> None:
+    def __init__(
+        self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows, *, defers_screening: bool = False
+    ) -> None:
+        self._defers_screening, self.has_deferred_screening = defers_screening, False
         self._task, self._options, self._carried = task, options, carried
         self._final_rows = NO_ROWS
         self.begin_run()
@@ -69,6 +72,7 @@ class SecurityPasses:
         self._stable_output: FloatArray | None = None  # P and Q at the last screening without further collapses.
         self._retreat_count, self._awaits_plain_optimum = 0, False
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
+        self.last_screening: ScreenedIterate | None = None  # Of a converged iterate.
 
     def choose_largest_weight(self, problem: MasterProblem, *, has_priced_limits: bool = False) -> float:
         """Return the largest cost weight at which an overload costs at most its scaled price in the options.
@@ -94,6 +98,9 @@ class SecurityPasses:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
         if not (self._coarse_count and _is_near_optimum(iterate)) or self._has_trusted_rows(iterate):
             return False
+        if self._defers_screening:
+            self.has_deferred_screening = True
+            return False
         if self._awaits_plain_optimum and iterate.barrier > self._options.plain_barrier:
             return False
         screening = screen_iterate(iterate, self._task, may_be_final=False)
@@ -117,9 +124,10 @@ class SecurityPasses:
         best: tuple[CoupledIterate, ScreenedIterate] | None = None
         is_small = measure_work(iterate) <= self._options.gap_work and has_only_exact_rows(iterate)
         descent = Descent() if is_small and self._options.final_pass_limit else None
-        pass_limit = self._options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
+        is_unscreened = self._has_trusted_rows(iterate) or self.has_deferred_screening
+        pass_limit = self._options.final_pass_limit + self._coarse_count * is_unscreened
         for pass_count in count():
-            screening = screen_iterate(iterate, self._task, may_be_final=True)
+            screening = self.last_screening = screen_iterate(iterate, self._task, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, is_converged=True)
             if descent:
                 descent = continue_descent(descent, describe_pass(iterate, screening, is_settled), self._options)
@@ -137,10 +145,18 @@ class SecurityPasses:
         self._reserve = self._reserve.record_solution(screening.collapse_count, _has_reserve(iterate))
         self._final_rows = self._fit_final_rows(iterate, screening)
 
+    def fit_intermediate_rows(self, iterate: CoupledIterate) -> None:
+        """Prepare ``complete_result`` for a converged ``iterate`` before the end of ``finish_run``."""
+        if self.last_screening:
+            self._final_rows = self._fit_final_rows(iterate, self.last_screening)
+        else:
+            self._final_rows = iterate.problem.security.rows if iterate.problem.security else NO_ROWS
+
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
         solution = replace(result.unpriced_solution, security_rows=price_rows(iterate.point, self._task.policy))
-        return replace(result, unpriced_solution=solution, warm_start=self.attach_final_rows(result.warm_start))
+        warm_start, has_deferred = self.attach_final_rows(result.warm_start), self.has_deferred_screening
+        return replace(result, unpriced_solution=solution, warm_start=warm_start, has_deferred_screening=has_deferred)
 
     def attach_final_rows(self, warm_start: bytes) -> bytes:
         return attach_rows(warm_start, CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate)))
