@@ -168,10 +168,33 @@ def test_exported_case_keeps_its_reserves():
     assert (reserves.cost_per_mwh.tolist(), reserves.max_mw.tolist()) == ([1, 2, 0], [30, 25, 0])
 
 
-def test_ten_minute_ramp_below_the_offer_gets_a_warning():
-    text = CASE.replace("1 100 1 100 0", "1 100 1 100 0 0 0 0 0 0 0 0 28") + FIELDS
-    (warning,) = import_matpower(text, "case").warnings
-    assert "ramp_10 does not limit reserve" in warning and warning.endswith("the first is gen 1")
+@pytest.mark.parametrize("rows", ["", "element,reserve_max_mw\ngen.2,60"])
+def test_ten_minute_ramp_bounds_an_award(tmp_path, rows):
+    generators = [
+        f"{bus} 0 0 99 -99 1 100 1 100 0 0 0 0 0 0 0 0 {ramp_mw}" for bus, ramp_mw in ((1, 0), (1, 12), (2, 0))
+    ]
+    files = solve_rows(read_two_bus_grid(tmp_path, f"{FIELDS} mpc.gen = [{'; '.join(generators)}];"), rows)
+    assert read_column(files, "reserves", "reserve_mw") == approx([28, 12, 0])
+
+
+@pytest.mark.parametrize(
+    ("model", "rows"),
+    [
+        ({"fields": FIELDS.replace("[1; 2]", "[1; -2]")}, ""),
+        ({"tables": TABLES | {"reserve_offers": TABLES["reserve_offers"].replace("25,2", "25,-2")}}, ""),
+        ({"fields": FIELDS}, "element,reserve_cost_per_mwh\ngen.2,-2"),
+    ],
+)
+def test_negative_offer_is_paid(tmp_path, model, rows):
+    files = solve_rows(read_two_bus_grid(tmp_path, **model), rows)
+    assert read_column(files, "reserves", "reserve_mw") == approx([15, 25, 0])
+    assert read_summary(files)["objective"] == approx(2765)
+
+
+@pytest.mark.parametrize("member", ["reserves.req_p", "if.weights"])
+def test_unknown_member_of_a_structure_gets_a_warning(member):
+    (warning,) = import_matpower(f"{CASE}{FIELDS} mpc.reserves.prc = 1; mpc.{member} = 0;", "case").warnings
+    assert warning.endswith(f"are ignored: mpc.{member}")
 
 
 def test_forecast_still_ignores_columns_that_only_resemble_a_limit_or_an_offer(tmp_path):

@@ -28,6 +28,17 @@ def find_rated_branches(branches: Branches) -> BoolArray:
 
 def select_rating(branches: Branches, name: RatingName) -> Branches:
     """Return ``branches`` with the rating ``name`` in ``rating_mva`` and ``max_mva_per_pu``."""
+    selected = select_undiminished_rating(branches, name)
+    if name == "A" or branches.follows_rating_a is None:
+        return selected
+    follows = branches.follows_rating_a[:, RATING_NAMES.index(name) - 1]
+    currents = np.where(follows[:, None], get_current_limits(branches), get_current_limits(selected))
+    rating_mva = np.where(follows, branches.rating_mva, selected.rating_mva)
+    return replace(selected, rating_mva=rating_mva, max_mva_per_pu=omit_if_unlimited(currents))
+
+
+def select_undiminished_rating(branches: Branches, name: RatingName) -> Branches:
+    """Like ``select_rating``, but a derated branch without an emergency rating keeps the model's rating A."""
     if name == "A" or branches.emergency_rating_mva is None:
         return branches
     column, currents = RATING_NAMES.index(name) - 1, branches.emergency_mva_per_pu
@@ -62,7 +73,8 @@ def select_most_loaded_ends(flow_mva: FloatArray, limits_mva: FloatArray) -> tup
 def override_ratings(branches: Branches, scale: FloatArray, rating_mva: FloatArray) -> Branches:
     """Multiply rating A by ``scale``, or replace both of its limits by ``rating_mva``. NaN keeps a branch's.
 
-    The emergency ratings do not fall with it, and rise to it where it is raised.
+    An emergency rating that equals the model's rating A follows it. Any other does not fall with it, and rises to it
+    where it is raised.
     """
     is_replaced, scale = ~np.isnan(rating_mva), np.where(np.isnan(scale), 1.0, scale)
     if not (is_replaced | (scale != 1)).any():
@@ -74,16 +86,15 @@ def override_ratings(branches: Branches, scale: FloatArray, rating_mva: FloatArr
         rating_mva = np.minimum(rating_mva, max_rating_mva)
         currents = np.where(np.isfinite(max_rating_mva)[:, None], np.minimum(currents, own_currents), currents)
     changed = replace(branches, rating_mva=rating_mva, max_mva_per_pu=omit_if_unlimited(currents))
-    nominal_mva = compute_end_limits(changed).min(axis=1)
-    is_raised = nominal_mva > compute_end_limits(branches).min(axis=1)
     emergency = [select_rating(branches, name) for name in RATING_NAMES[1:]]
-    is_passed = np.column_stack(
-        [is_raised & (nominal_mva > compute_end_limits(each).min(axis=1)) for each in emergency]
-    )
+    nominal_mva, own_mva = (compute_end_limits(each).min(axis=1, keepdims=True) for each in (changed, branches))
+    nominal_emergency_mva = np.column_stack([compute_end_limits(each).min(axis=1) for each in emergency])
+    is_passed = (nominal_mva > own_mva) & (nominal_mva > nominal_emergency_mva)
     emergency_mva = np.column_stack([each.rating_mva for each in emergency])
     emergency_currents = np.stack([get_current_limits(each) for each in emergency], axis=1)
     return replace(
         changed,
         emergency_rating_mva=np.where(is_passed, rating_mva[:, None], emergency_mva),
         emergency_mva_per_pu=omit_if_unlimited(np.where(is_passed[..., None], currents[:, None], emergency_currents)),
+        follows_rating_a=(nominal_emergency_mva == own_mva) & (is_replaced | (scale != 1))[:, None],
     )

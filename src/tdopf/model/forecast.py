@@ -308,11 +308,12 @@ def _override_groups(
     """Apply the ``columns`` of the reserve zones and of the interfaces."""
     if reserves := network.reserves:
         zone_columns = select_class_columns(network, columns, ElementClass.RESERVE)
+        max_mw = override_values(reserves.max_mw, generator_columns.get("reserve_max_mw"))
         reserves = replace(
             reserves,
             requirement_mw=override_values(reserves.requirement_mw, zone_columns.get("requirement_mw")),
             cost_per_mwh=override_values(reserves.cost_per_mwh, generator_columns.get("reserve_cost_per_mwh")),
-            max_mw=override_values(reserves.max_mw, generator_columns.get("reserve_max_mw")),
+            max_mw=max_mw if reserves.ramp_mw is None else np.minimum(max_mw, reserves.ramp_mw),
         )
     if interfaces := network.interfaces:
         interface_columns = select_class_columns(network, columns, ElementClass.INTERFACE)

@@ -71,6 +71,7 @@ def apply_post_outage_limits(network: TransmissionNetwork, policy: SecurityPolic
         max_mva_per_pu=None if currents is None else policy.rating_scale * currents,
         emergency_rating_mva=None,
         emergency_mva_per_pu=None,
+        follows_rating_a=None,
     )
     buses = replace(
         buses,

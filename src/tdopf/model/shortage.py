@@ -6,7 +6,7 @@ from enum import StrEnum
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray
-from tdopf.model.branch_ratings import RatingName, compute_end_limits, get_current_limits, select_rating
+from tdopf.model.branch_ratings import RatingName, compute_end_limits, get_current_limits, select_undiminished_rating
 from tdopf.model.transmission import Branches, Buses, TransmissionNetwork, compute_consumer_load
 
 DEFAULT_LOST_LOAD_PRICE_PER_MWH, DEFAULT_RESERVE_PRICE_PER_MWH = 10_000.0, 850.0
@@ -48,7 +48,7 @@ def select_overload_ratings(branches: Branches, policy: ShortagePolicy | None) -
     """Return ``branches`` with the hard limits of the intact network. A flow above their own rating is priced."""
     if policy is None or policy.branch_overload_price_per_mvah is None:
         return branches
-    emergency = select_rating(branches, policy.overload_rating)
+    emergency = select_undiminished_rating(branches, policy.overload_rating)
     is_higher = compute_end_limits(emergency).min(axis=1) > compute_end_limits(branches).min(axis=1)
     currents = np.where(is_higher[:, None], get_current_limits(emergency), get_current_limits(branches))
     return replace(

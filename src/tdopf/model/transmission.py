@@ -37,6 +37,7 @@ class Buses:
     shunt_voltage_max_pu: FloatArray | None = None  # Above it, a shunt exceeds its terminal's limit.
     # [(minimum, maximum), bus]: the voltage limits before those of the change narrowed them. None unless they have.
     own_voltage_limits_pu: FloatArray | None = None
+    has_open_shunt: BoolArray | None = None  # The model has a shunt out of service there. None if it has none.
 
 
 @dataclass(frozen=True, slots=True)
@@ -147,6 +148,8 @@ class Branches:
     # [branch, (B, C)]: rating_mva of the emergency ratings, which select_rating reads. None if they are rating A.
     emergency_rating_mva: FloatArray | None = None
     emergency_mva_per_pu: FloatArray | None = None  # [branch, (B, C), (from, to)]: their max_mva_per_pu, or None.
+    # [branch, (B, C)]: the model has no such rating, so it is the forecast's rating A. Only a forecast has it.
+    follows_rating_a: BoolArray | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -204,6 +207,7 @@ class Reserves:
     # A battery's award plus ``output_weight`` times its P is at most ``sustained_mw``. Only a forecast has them.
     output_weight: FloatArray | None = None  # 0 for any other generator, which has no such limit.
     sustained_mw: FloatArray | None = None
+    ramp_mw: FloatArray | None = None  # MATPOWER's ramp_10, above which no forecast raises max_mw.
 
 
 @dataclass(frozen=True, slots=True)

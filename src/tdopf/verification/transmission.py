@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
-from tdopf.model.branch_ratings import select_rating
+from tdopf.model.branch_ratings import select_undiminished_rating
 from tdopf.model.result import Columns
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.model.solution import TransmissionSolution
@@ -222,7 +222,8 @@ def _check_branches(
     names = Elements(np.flatnonzero(active) + 1, "branch.")
     flow_mva, limit_mva = np.abs(flows)[:, active], _compute_end_limits(branches, solution.voltage_pu)
     if policy is not None and policy.branch_overload_price_per_mvah is not None:
-        emergency_mva = _compute_end_limits(select_rating(branches, policy.overload_rating), solution.voltage_pu)
+        emergency = select_undiminished_rating(branches, policy.overload_rating)
+        emergency_mva = _compute_end_limits(emergency, solution.voltage_pu)
         limit_mva, overloads = record_overloads(findings, names, flow_mva, limit_mva, emergency_mva, base_mva)
     worst = (flow_mva - limit_mva).argmax(axis=0), np.arange(active.sum())  # The end with the smaller margin.
     findings.check_bounds(names, "apparent_power", flow_mva[worst], (None, limit_mva[worst]), "MVA", base=base_mva)

@@ -250,14 +250,15 @@ async def test_replay_keeps_the_table_version_of_its_case(grid):
         old_case = await grid.submit_case(0)
     await grid.publish_case(old_case)
     replay = await grid.catalog.accept_replay(grid.id, old_case.case_id, received_at=time.time(), deadline_seconds=60)
-    assert (replay.table_version, (await grid.submit_case(5)).table_version) == (1, 4)
+    assert (replay.table_version, (await grid.submit_case(5)).table_version) == (1, 5)
 
 
 @run_with_grid
 async def test_tables_get_a_version_that_the_previous_release_reads_until_every_host_is_upgraded(grid):
-    catalog = Catalog(grid.etcd, grid.blobs, have_hosts_reached=lambda _: False)
-    for accept in (catalog.accept_forecast, catalog.accept_study):
-        assert (await grid.submit_case(0, accept=accept)).table_version == 2
+    for minute, (have_hosts_reached, expected) in enumerate([(lambda _: False, 2), (lambda version: version <= 5, 4)]):
+        catalog = Catalog(grid.etcd, grid.blobs, have_hosts_reached=have_hosts_reached)
+        for accept in (catalog.accept_forecast, catalog.accept_study):
+            assert (await grid.submit_case(5 * minute, accept=accept)).table_version == expected
 
 
 @run_with_grid

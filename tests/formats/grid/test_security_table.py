@@ -55,12 +55,23 @@ def test_rating_falls_back_to_the_preceding_one(tmp_path, rating, expected_mva):
     assert select_overload_ratings(network.branches, header.settings.shortage).rating_mva[rows].tolist() == expected_mva
 
 
-def test_derating_does_not_lower_the_post_outage_ratings(tmp_path):
+def test_derating_lowers_only_the_post_outage_ratings_that_the_model_lacks(tmp_path):
     header = read_header(tmp_path, security={})
     network, count = header.transmission, len(header.transmission.branches.rating_mva)
     derated = replace(network, branches=override_ratings(network.branches, np.full(count, 0.5), np.full(count, np.nan)))
     ratings = [apply_post_outage_limits(each, header.settings.security).branches for each in (network, derated)]
-    assert ratings[0].rating_mva.tolist() == ratings[1].rating_mva.tolist()
+    assert [each.rating_mva.tolist() for each in ratings] == [[150, 140, 100, 100], [150, 140, 50, 50]]
+
+
+@pytest.mark.parametrize("model_mva", [100, np.inf])
+@pytest.mark.parametrize("forecast_mva", [70, 130])
+def test_branch_without_an_emergency_rating_has_the_forecasts_rating_after_an_outage(tmp_path, model_mva, forecast_mva):
+    header = read_header(tmp_path, security={}, shortage={"branch_overload_price_per_mvah": 100})
+    own = replace(header.transmission.branches, rating_mva=np.full(4, float(model_mva)), emergency_rating_mva=None)
+    branches = override_ratings(own, np.full(4, np.nan), np.array([forecast_mva, np.nan, np.nan, np.nan]))
+    network = apply_post_outage_limits(replace(header.transmission, branches=branches), header.settings.security)
+    assert network.branches.rating_mva.tolist() == [forecast_mva, model_mva, model_mva, model_mva]
+    assert select_overload_ratings(branches, header.settings.shortage).rating_mva[0] == max(model_mva, forecast_mva)
 
 
 @pytest.mark.parametrize(

@@ -31,6 +31,7 @@ mpc.branch = [
 mpc.gencost = [2 0 0 2 10 0 0 0; 2 0 0 2 50 0 0 0; 1 0 0 2 -200 -100 200 100; 2 0 0 3 0.1 0 0 0];
 mpc.dcline = [2 3 1 0 0 0 0 1 1 2 20 -5 6 -7 8 1 0.02 0 0 0 0 0 0];
 mpc.dclinecost = [2 0 0 2 3 0];
+mpc.reserves.zones = [1 0]; mpc.reserves.req = 5; mpc.reserves.cost = 1;
 """
 
 

@@ -1,6 +1,7 @@
 """Limits in amperes, limits with a direction, and temporary limits."""
 
 import math
+import random
 import zipfile
 
 import numpy as np
@@ -190,6 +191,8 @@ def test_kind_without_a_duration_of_its_own_is_permanent():
         ({}, None, [300, 300, 300]),
         ({900: 360}, None, [300, 360, 360]),
         ({1200: 330, 600: 360, 10: 500}, None, [300, 330, 360]),
+        ({900: 360, 0: 600}, None, [300, 360, 360]),
+        ({600: 330, 1200: 360}, None, [300, 330, 330]),
         ({1200: 330, 600: 360}, 350, [300, 330, 350]),
     ],
 )
@@ -213,3 +216,38 @@ def test_temporary_limit_that_is_no_rating_leaves_the_permanent_one():
     direction = ":OperationalLimitDirectionKind.high"
     model.add_limit("T_T1", 150, "ActivePowerLimit", "TATL", acceptableDuration=900, direction=direction)
     assert compute_ratings(model, "C", "T").tolist() == [100, 100]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_set_of_limits_is_honoured_by_itself(seed):
+    """A set allows its highest value of 300 s or more after an outage, and its lowest value permanently."""
+    rng, model, expected = random.Random(seed), CgmesModel(), []
+    for set_index in range(rng.randint(1, 3)):
+        amps = sorted(rng.sample(range(200, 700, 10), 4))
+        limits = dict(zip((None, 1200, 600, 60), amps, strict=True))
+        limits = {key: value for key, value in limits.items() if (key is None and seed % 4) or rng.random() < 0.7}
+        model.define("OperationalLimitSet", f"SET{set_index}", {"Terminal": "#L1_T1"})
+        for duration_s, value in limits.items():
+            kind = {"name": "TATL", "acceptableDuration": duration_s} if duration_s else {}
+            identifier = model.add_limit("L1_T1", value, **kind)
+            model.update(identifier, {"OperationalLimit.OperationalLimitSet": f"#SET{set_index}"}, "EQ")
+        if limits:
+            lasting = [value for duration_s, value in limits.items() if duration_s != 60]
+            expected.append((min(limits.values()), max(lasting, default=INF)))
+    rating_a, rating_b, rating_c = (compute_ratings(model, name).min() / MVA_PER_AMP for name in "ABC")
+    assert rating_a == pytest.approx(min(lowest for lowest, _ in expected))
+    assert rating_a <= rating_b <= rating_c
+    if seed % 4:  # Every set has a permanent limit.
+        assert rating_c == pytest.approx(min(highest for _, highest in expected))
+
+
+def test_disconnected_shunt_beside_a_connected_one_needs_the_total_to_return(tmp_path):
+    model = CgmesModel()
+    properties = {"bPerSection": 1e-3, "gPerSection": 0, "ShuntCompensator.nomU": 220}
+    properties |= {"ShuntCompensator.maximumSections": 1, "ShuntCompensator.normalSections": 1}
+    state = {"ShuntCompensator.sections": 1, "RegulatingCondEq.controlEnabled": False}
+    for name in ("CLOSED", "OPEN"):
+        model.add_equipment("LinearShuntCompensator", name, ["B"], properties, state)
+    model.update("OPEN_T1", {"ACDCTerminal.connected": False})
+    with pytest.raises(InputError, match=r"shunt\.1000002: only some .* give their total q_mvar"):
+        apply_forecast(model, tmp_path, "element,in_service\nshunt.1000002,true\n")

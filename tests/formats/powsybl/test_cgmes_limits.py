@@ -39,14 +39,14 @@ def test_lowest_permanent_limit_of_all_sets_is_the_rating(powsybl):
 @pytest.mark.parametrize(
     ("limit_type", "expected_mva"),
     [
-        ({"name": "TATL", "acceptableDuration": 600}, math.inf),
-        ({"name": "Short", "acceptableDuration": 600}, math.inf),
+        ({"name": "TATL", "acceptableDuration": 600}, RATING_MVA),
+        ({"name": "Short", "acceptableDuration": 600}, RATING_MVA),
         ({"name": "Alarm", "limitType": ":LimitTypeKind.patlt"}, math.inf),
         ({"name": "Summer", "limitType": ":LimitTypeKind.patl", "acceptableDuration": 45000}, RATING_MVA),
         ({"name": "Normal", "isInfiniteDuration": True}, RATING_MVA),
     ],
 )
-def test_only_a_permanent_limit_is_a_rating(limit_type, expected_mva):
+def test_only_limit_of_a_terminal_is_its_rating_unless_it_is_an_alarm(limit_type, expected_mva):
     model = CgmesModel()
     model.add_limit("L1_T2", 300, **limit_type)
     assert get_rating(model) == pytest.approx(expected_mva)

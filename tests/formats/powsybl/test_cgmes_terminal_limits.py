@@ -295,7 +295,7 @@ def convert_with_dc_limit(powsybl, owner, class_name, value, kind="PATL"):
     ],
 )
 def test_dc_schedule_above_the_limit_of_its_terminal_is_refused(powsybl, owner, class_name, flow):
-    assert convert_with_dc_limit(powsybl, owner, class_name, 1.001 * flow).in_service.all()
-    assert convert_with_dc_limit(powsybl, owner, class_name, 0.5 * flow, "TATL").in_service.all()
-    with pytest.raises(InputError, match=f"{class_name} 'LIMIT'.* the schedule of 'HVDC1' needs"):
-        convert_with_dc_limit(powsybl, owner, class_name, 0.999 * flow)
+    for name in ("PATL", "TATL"):
+        assert convert_with_dc_limit(powsybl, owner, class_name, 1.001 * flow, name).in_service.all()
+        with pytest.raises(InputError, match=f"{class_name} 'LIMIT'.* the schedule of 'HVDC1' needs"):
+            convert_with_dc_limit(powsybl, owner, class_name, 0.999 * flow, name)

@@ -56,3 +56,10 @@ def test_stored_table_applies_its_class_row_to_an_internal_bus(tmp_path, table_v
     grid = replace_rows(grid, "buses", load_mw=[0.0, 20, 100], is_internal=[False, False, True])
     forecast = parse_forecast(b"element,scale\nbus.*,1.5\n", index_grid(grid), table_version=table_version)
     assert forecast.transmission.buses.load_mw.tolist() == [0, 30, 150]
+
+
+def test_open_shunt_beside_a_closed_one_needs_the_total_to_return(tmp_path):
+    grid = read_raw_grid(tmp_path, format_raw_text(fixed_shunt="3,'1 ',1,0,-30\n3,'2 ',0,0,60"))
+    with pytest.raises(InputError, match=r"shunt\.3: only some .* give their total q_mvar"):
+        apply_forecast(grid, "element,in_service\nshunt.3,true\n")
+    assert apply_forecast(grid, "element,in_service,q_mvar\nshunt.3,true,30\n").buses.shunt_mvar[2] == 30

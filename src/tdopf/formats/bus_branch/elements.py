@@ -60,6 +60,7 @@ class Bus(Element):
     load_mva: complex = 0j
     shunt_mva: complex = 0j  # G + jB, at 1 pu.
     shunt_voltage_max_pu: float = math.inf
+    has_open_shunt: bool = False
     load_limits: list[LoadLimit] = field(default_factory=list)  # One for each load, if the model lists them.
     aliases: list[tuple[str, str]] = field(default_factory=list)  # The identifier and name of each further part.
 

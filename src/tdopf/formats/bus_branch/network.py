@@ -196,6 +196,7 @@ def _build_buses(numbers: dict[Bus, int], first_assigned_number: int) -> Buses:
         load_limits=omit_if_unlimited(load_limits[:, :3].copy()),
         load_current_limits=omit_if_unlimited(load_limits[:, 3:].copy()),
         shunt_voltage_max_pu=omit_if_unlimited(_collect_field(buses, "shunt_voltage_max_pu")),
+        has_open_shunt=_omit_if_all_false(_collect_field(buses, "has_open_shunt", bool)),
     )
 
 

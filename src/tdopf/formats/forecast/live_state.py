@@ -14,7 +14,7 @@ from tdopf.model.element_index import ElementClass, select_class_columns
 from tdopf.model.forecast import Forecast, override_values
 from tdopf.model.grid import MIN_VOLTAGE_CHANGE_PU, GridHeader
 from tdopf.model.packed_arrays import pack_slices
-from tdopf.model.transmission import DcLines, TransmissionNetwork, find_bus_indices
+from tdopf.model.transmission import DcLines, TransmissionNetwork, find_bus_indices, find_negative_losses
 from tdopf.model.voltage_changes import apply_voltage_change_limits
 
 _RATIO_RANGE = (0.5, 2.0)  # Any other value is probably a tap position or a voltage.
@@ -160,6 +160,9 @@ def _set_shunts(
 
     is_absent = (abs(own_mva) < _TOLERANCE_MW) & np.isnan(q_mvar) & (in_service != 0) & (scale != 0)
     report_rows(is_stated & is_absent, "the model has no shunt in service at this bus; give its q_mvar")
+    if buses.has_open_shunt is not None:
+        is_returning = (in_service > 0) & np.isnan(q_mvar) & (scale != 0) & buses.has_open_shunt & ~is_absent
+        report_rows(is_returning, "only some of this bus's shunts are in service in the model; give their total q_mvar")
     is_joined = np.isin(buses.number, [group[0] for group in header.joined_bus_numbers])
     report_rows(is_stated & is_joined, "closed switches join several numbered buses; list only one in bus_numbers")
     own_mva = own_mva * override_values(1.0, scale)
@@ -189,6 +192,19 @@ def _set_dc_schedules(own: DcLines, lines: DcLines, columns: dict[str, FloatArra
     )
     p_min_mw, p_max_mw = override_values(np.array([lines.p_min_mw, lines.p_max_mw]), limit_mw)
     return replace(lines, p_min_mw=p_min_mw, p_max_mw=p_max_mw)
+
+
+def check_dc_losses(network: TransmissionNetwork, problems: ProblemList) -> None:
+    """Raise ``InputError`` for each line in service that could deliver more than it takes."""
+    if (lines := network.dc_lines) is not None:
+        problems.add_where(
+            lines.in_service & find_negative_losses(lines),
+            lambda k: (
+                f"dcline.{k + 1}: its losses are negative at a flow of {lines.p_min_mw[k]:g} MW, because loss1 applies "
+                "to the signed flow; use one line per direction"
+            ),
+        )
+    problems.raise_if_any()
 
 
 def _scale_dc_schedules(own: DcLines, lines: DcLines, columns: dict[str, FloatArray], problems: ProblemList) -> DcLines:

@@ -2,6 +2,7 @@
 
 import hashlib
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import compress
@@ -32,7 +33,7 @@ from tdopf.formats.forecast.limit_rows import (
     list_unchecked_overrides,
     raise_row_problems,
 )
-from tdopf.formats.forecast.live_state import apply_live_state, apply_measured_voltages
+from tdopf.formats.forecast.live_state import apply_live_state, apply_measured_voltages, check_dc_losses
 from tdopf.formats.forecast.names import (
     ResolvedRows,
     check_names,
@@ -60,12 +61,14 @@ from tdopf.formats.forecast.terminal_limits import (
 )
 from tdopf.formats.forecast.versions import (
     LENIENT_TABLE_VERSION,
+    PLAIN_NUMBER_TABLE_VERSION,
     SYNONYM_TABLE_VERSION,
     TABLE_VERSION,
     UPGRADE_CONDITION,
     VERSION_1_VALUE_COLUMNS,
     VERSION_4_VALUE_COLUMNS,
 )
+from tdopf.formats.tables.arrow_arrays import convert_to_numpy
 from tdopf.formats.tables.problems import MAX_PROBLEMS_PER_RULE, ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, Table, parse_table, read_file
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
@@ -169,9 +172,27 @@ def parse_forecast_table(data: bytes, source: str, table_version: int = TABLE_VE
     pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     is_lenient = table_version <= LENIENT_TABLE_VERSION
     columns, ignores_synonyms = _VALUE_COLUMNS_BY_VERSION[table_version], table_version <= SYNONYM_TABLE_VERSION
-    columns = columns if ignores_synonyms else [*columns, Column(OFFSET_COLUMN, ColumnKind.NUMBER)]
+    is_plain = table_version <= PLAIN_NUMBER_TABLE_VERSION
+    offset = Column(OFFSET_COLUMN, ColumnKind.NUMBER, unit_seconds=None if is_plain else 60)
     return parse_table(
-        data, source, [*_NAME_COLUMNS, *columns], is_lenient=is_lenient, ignores_synonyms=ignores_synonyms
+        data,
+        source,
+        [*_NAME_COLUMNS, *columns, *([] if ignores_synonyms else [offset])],
+        is_lenient=is_lenient,
+        ignores_synonyms=ignores_synonyms,
+        reads_plain_numbers=is_plain,
+    )
+
+
+def _refuse_version_5_cells(data: bytes, table: Table) -> None:
+    """Raise ``InputError`` unless version 4 reads ``data`` as ``table`` and accepts its values."""
+    with suppress(InputError):
+        is_equal = parse_forecast_table(data, table.source, PLAIN_NUMBER_TABLE_VERSION).data.equals(table.data)
+        if is_equal and not (convert_to_numpy(table.data["reserve_cost_per_mwh"], float) < 0).any():
+            return
+    raise InputError(
+        f"{table.source}: a table can have thousands separators in whole numbers, durations or a negative "
+        f"reserve_cost_per_mwh {UPGRADE_CONDITION}"
     )
 
 
@@ -187,14 +208,16 @@ def parse_forecast(
     The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``. During an upgrade, a table
     is checked by the newest rules but solved by those of ``stored_version``, so it must not need later ones.
     """
-    table, is_lenient = parse_forecast_table(data, source, table_version), table_version <= LENIENT_TABLE_VERSION
+    table = parse_forecast_table(data, source, table_version)
+    if stored_version <= PLAIN_NUMBER_TABLE_VERSION < table_version:
+        _refuse_version_5_cells(data, table)
     warnings = list(table.warnings)
     if (offsets := read_offsets(table.data, source)) is None:
-        return _resolve_interval(table.data, index, source, warnings, is_lenient, stored_version)
+        return _resolve_interval(table.data, index, source, warnings, table_version, stored_version)
     if stored_version <= SYNONYM_TABLE_VERSION:
         raise InputError(f"{source}: a row can have {OFFSET_COLUMN} {UPGRADE_CONDITION}")
     warnings += describe_ignored_values(table.data, offsets, source)
-    return _resolve_horizon(table.data, offsets, index, source, warnings)
+    return _resolve_horizon(table.data, offsets, index, source, warnings, table_version)
 
 
 class _IslandError(InputError):
@@ -202,19 +225,20 @@ class _IslandError(InputError):
 
 
 def _resolve_horizon(
-    table: pa.Table, offsets: FloatArray, index: GridIndex, source: str, warnings: list[str]
+    table: pa.Table, offsets: FloatArray, index: GridIndex, source: str, warnings: list[str], table_version: int
 ) -> Forecast:
     """Return the binding interval with its advisory ones, which end before the first that raises ``_IslandError``."""
 
     def resolve_advisory_rows(rows: pa.Table) -> Forecast | InputError:
         try:
-            return _resolve_interval(rows, index, source, [])
+            return _resolve_interval(rows, index, source, [], table_version)
         except InputError as error:
             return type(error)(*error.problems)  # Its traceback would keep the interval's arrays.
 
     resolutions: dict[float, Future[Forecast | InputError]] = {}
     with ThreadPoolExecutor(_INTERVAL_THREAD_COUNT) as executor:
-        binding = executor.submit(_resolve_interval, select_binding_rows(table, offsets), index, source, warnings)
+        binding_rows = select_binding_rows(table, offsets)
+        binding = executor.submit(_resolve_interval, binding_rows, index, source, warnings, table_version)
         for offset, rows in iterate_advisory_tables(table, offsets, index):
             resolutions[offset] = executor.submit(resolve_advisory_rows, rows)
             wait(list(resolutions.values())[:-_INTERVAL_THREAD_COUNT])  # Each table may have a million rows.
@@ -239,15 +263,17 @@ def _resolve_interval(
     index: GridIndex,
     source: str,
     warnings: list[str],
-    is_lenient: bool = False,
+    table_version: int,
     stored_version: int = TABLE_VERSION,
 ) -> Forecast:
-    header = index.header
+    header, is_lenient = index.header, table_version <= LENIENT_TABLE_VERSION
     values, feeders = _resolve_values(table, index, source, warnings, is_lenient)
     if stored_version <= SYNONYM_TABLE_VERSION:
         _refuse_version_4_values(header.transmission, values, feeders, source)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
     network = _override_network(header, own, values, source, warnings)
+    if table_version > PLAIN_NUMBER_TABLE_VERSION:
+        check_dc_losses(network, ProblemList(source))
     feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
         if sheds_load := header.settings.shortage is not None:

@@ -79,7 +79,7 @@ VALUE_COLUMNS = {
     "ampacity_scale": ValueColumn("ampacity_scale", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
     "requirement_mw": ValueColumn("requirement_mw", (ElementClass.RESERVE,)),
     "reserve_max_mw": ValueColumn("reserve_max_mw", (ElementClass.GEN,)),
-    "reserve_cost_per_mwh": ValueColumn("reserve_cost_per_mwh", (ElementClass.GEN,)),
+    "reserve_cost_per_mwh": ValueColumn("reserve_cost_per_mwh", (ElementClass.GEN,), non_negative_classes=()),
     "flow_min_mw": ValueColumn("flow_min_mw", (ElementClass.INTERFACE,), non_negative_classes=()),
     "flow_max_mw": ValueColumn("flow_max_mw", (ElementClass.INTERFACE,), non_negative_classes=()),
 }

@@ -1,6 +1,9 @@
 """The version of the rules by which a forecast table is read. A stored case keeps the version that accepted it."""
 
-TABLE_VERSION = 4
+TABLE_VERSION = 5
+# The newest that directory version 5 reads. It ignores a column such as offset, reads a duration as its count of ticks,
+# and accepts a DC schedule with negative losses. It refuses 120,000 beside 0.5, and a negative reserve offer.
+PLAIN_NUMBER_TABLE_VERSION = 4
 # The newest that directory version 4 reads. It ignores a column such as status, whose name means another.
 SYNONYM_TABLE_VERSION = 3
 # The newest that directory version 3 reads. It accepts rows that a stray comma or quote has damaged, and a source's

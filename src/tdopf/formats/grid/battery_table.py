@@ -18,7 +18,7 @@ BATTERY_COLUMNS = (
     Column("min_stored_kwh", ColumnKind.NUMBER),
     Column("charge_efficiency", ColumnKind.RATIO),
     Column("discharge_efficiency", ColumnKind.RATIO),
-    Column("reserve_minutes", ColumnKind.NUMBER),
+    Column("reserve_minutes", ColumnKind.NUMBER, unit_seconds=60),
 )
 _DEFAULTS = {"min_stored_kwh": 0.0, "charge_efficiency": 1.0, "discharge_efficiency": 1.0, "reserve_minutes": 60.0}
 

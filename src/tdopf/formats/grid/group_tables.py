@@ -141,6 +141,9 @@ def _check_amount(record: Record, name: str, is_required: bool = False) -> None:
     if (value := record[name]) is None:
         if is_required:
             raise InputError(f"{name} is empty")
+    elif name == "reserve_cost_per_mwh":
+        if not math.isfinite(value):
+            raise InputError(f"{name} {value:g} must be finite")
     elif not 0 <= value < math.inf:
         raise InputError(f"{name} {value:g} must be at least 0 and finite")
 

@@ -34,12 +34,17 @@ REQUIRED_COLUMN_COUNTS = {"bus": 13, "gen": 10, "branch": 11, "dcline": 17}
 CAPABILITY_COLUMNS = COLUMNS["gen"][10:16]
 _COLUMNS_WITHOUT_EFFECT = {
     "bus": "area Vm Va zone lam_P lam_Q mu_Vmax mu_Vmin",
-    "gen": "Pg Qg Vg mBase ramp_agc ramp_10 ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
+    "gen": "Pg Qg Vg mBase ramp_agc ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
     "branch": "Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
     "dcline": "Pf Pt Qf Qt Vf Vt mu_Pmin mu_Pmax mu_QminF mu_QmaxF mu_QminT mu_QmaxT",
 }
 
 _HONOURED_FIELDS = "version baseMVA bus gen branch gencost dcline dclinecost reserves if"
+# Of each structure: its required members, its optional ones, and the results that a solved case has.
+_MEMBERS = {
+    "reserves": (("zones", "req", "cost"), ("qty",), ("R", "Rmin", "Rmax", "mu", "prc", "totalcost", "igr", "rgens")),
+    "if": (("map", "lims"), (), ("P", "mu")),
+}
 _FIELDS_WITHOUT_EFFECT = (
     "areas bus_name bus_label gen_name branch_name gentype genfuel genloc emissions "  # Labels.
     "f et success iterations x order "  # Results.
@@ -66,7 +71,9 @@ _REFUSED_FIELDS = {
 
 def classify_field(name: str) -> Treatment | None:
     """Return the treatment of a field such as ``reserves.req``, or None if MATPOWER does not define it."""
-    name = name.partition(".")[0]
+    name, member, *_ = *name.split("."), ""
+    if member and name in _MEMBERS and not any(member in group for group in _MEMBERS[name]):
+        return None
     if name in _HONOURED_FIELDS.split():
         return Treatment.HONOURED
     if name in _FIELDS_WITHOUT_EFFECT.split():
@@ -92,10 +99,9 @@ def list_refused_fields(fields: Variables) -> Iterator[str]:
             yield f"mpc.{name}: {subject} are not supported; remove the field to solve without them"
 
 
-def get_structure(
-    fields: Variables, name: str, required: tuple[str, ...], optional: tuple[str, ...], problems: ProblemList
-) -> dict[str, FloatArray] | None:
+def get_structure(fields: Variables, name: str, problems: ProblemList) -> dict[str, FloatArray] | None:
     """Return those members of ``mpc.NAME`` that are not empty. It is None without any data, or after a problem."""
+    required, optional, _ = _MEMBERS[name]
     members = {key.partition(".")[2]: value for key, value in fields.items() if key.partition(".")[0] == name}
     if not any(map(_has_data, members.values())):
         return None
@@ -108,7 +114,9 @@ def get_structure(
 
 
 def list_unknown_fields(fields: Variables) -> list[str]:
-    return list(dict.fromkeys(name.partition(".")[0] for name in fields if classify_field(name) is None))
+    """An unknown structure counts once, and an unknown member of a known one by its own name."""
+    names = [name.split(".") for name in fields if classify_field(name) is None]
+    return list(dict.fromkeys(".".join(parts[: 1 + (parts[0] in _MEMBERS)]) for parts in names))
 
 
 def _has_data(value: np.ndarray | str) -> bool:

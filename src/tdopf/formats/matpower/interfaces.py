@@ -10,7 +10,7 @@ from tdopf.model.transmission import Interfaces
 
 def build_interfaces(fields: Variables, branch_count: int, problems: ProblemList) -> Interfaces | None:
     """Return None if the case has no interfaces, or after a problem. One without a row in ``lims`` has no limits."""
-    if (arrays := get_structure(fields, "if", ("map", "lims"), (), problems)) is None:
+    if (arrays := get_structure(fields, "if", problems)) is None:
         return None
     members, limits = arrays["map"], arrays["lims"]
     if members.shape[1] != 2 or limits.shape[1] != 3:

@@ -17,7 +17,7 @@ from tdopf.formats.matpower.fields import (
 )
 from tdopf.formats.matpower.interfaces import build_interfaces
 from tdopf.formats.matpower.matrix import Matrix
-from tdopf.formats.matpower.reserves import build_reserves, describe_reserve_ramps
+from tdopf.formats.matpower.reserves import build_reserves
 from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import FloatArray
@@ -85,7 +85,7 @@ def convert_case(fields: Variables, source: str) -> ImportedNetwork:
         branches,
         dc_lines=dc_lines,
         statuses=statuses,
-        reserves=build_reserves(fields, len(arrays["gen"]), problems),
+        reserves=build_reserves(fields, arrays["gen"], problems),
         interfaces=build_interfaces(fields, len(arrays["branch"]), problems),
     )
     try:
@@ -94,7 +94,6 @@ def convert_case(fields: Variables, source: str) -> ImportedNetwork:
         problems.extend(error)
     problems.raise_if_any()
     warnings += _describe_free_loads(generators) + describe_reverse_losses(dc_lines)
-    warnings += describe_reserve_ramps(network.reserves, arrays["gen"])
     return ImportedNetwork(network, tuple(f"{source}: {warning}" for warning in warnings))
 
 

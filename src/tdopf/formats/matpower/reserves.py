@@ -5,17 +5,17 @@ import numpy as np
 from tdopf.formats.matpower.expression import Variables
 from tdopf.formats.matpower.fields import COLUMNS, get_structure
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import FloatArray, omit_if_unlimited
 from tdopf.model.transmission import Reserves
 
 _RAMP_COLUMN = COLUMNS["gen"].index("ramp_10")
 
 
-def build_reserves(fields: Variables, generator_count: int, problems: ProblemList) -> Reserves | None:
+def build_reserves(fields: Variables, gen: FloatArray, problems: ProblemList) -> Reserves | None:
     """Return None if the case has no zones, or after a problem."""
-    if (arrays := get_structure(fields, "reserves", ("zones", "req", "cost"), ("qty",), problems)) is None:
+    if (arrays := get_structure(fields, "reserves", problems)) is None:
         return None
-    zones, requirement_mw = arrays["zones"], arrays["req"].ravel()
+    zones, requirement_mw, generator_count = arrays["zones"], arrays["req"].ravel(), len(gen)
     if zones.shape != (len(requirement_mw), generator_count):
         problems.add(
             f"mpc.reserves.zones is {zones.shape[0]} by {zones.shape[1]}; expected {len(requirement_mw)} by "
@@ -40,26 +40,20 @@ def build_reserves(fields: Variables, generator_count: int, problems: ProblemLis
         return result
 
     cost_per_mwh, max_mw = expand_offers("cost", 0.0), expand_offers("qty", np.inf)
-    for name, subject, values, largest in (
-        ("req", "zone", requirement_mw, np.finfo(float).max),
-        ("cost", "gen", cost_per_mwh, np.finfo(float).max),
-        ("qty", "gen", max_mw, np.inf),
+    for name, subject, values, is_valid, expected in (
+        ("req", "zone", requirement_mw, (requirement_mw >= 0) & np.isfinite(requirement_mw), "a number of at least 0"),
+        ("cost", "gen", cost_per_mwh, np.isfinite(cost_per_mwh), "a finite number"),
+        ("qty", "gen", max_mw, max_mw >= 0, "a number of at least 0"),
     ):
-        template = f"mpc.reserves.{name} of {subject} {{}} is {{:g}}; expected a number of at least 0"
-        problems.add_where(~((values >= 0) & (values <= largest)), _format_entry, template, values)
-    names = tuple(str(index + 1) for index in range(len(zones)))
-    return Reserves(names, requirement_mw, zones == 1, cost_per_mwh, max_mw)
+        template = f"mpc.reserves.{name} of {subject} {{}} is {{:g}}; expected {expected}"
+        problems.add_where(~is_valid, _format_entry, template, values)
+    stated_mw = gen[:, _RAMP_COLUMN] if gen.shape[1] > _RAMP_COLUMN else np.zeros(generator_count)
+    template = "ramp_10 of gen {} is {:g}; expected a number of at least 0"
+    problems.add_where(is_offered & ~(stated_mw >= 0), _format_entry, template, stated_mw)
+    ramp_mw = np.where(stated_mw > 0, stated_mw, np.inf)  # 0 is no limit.
+    names, max_mw = tuple(str(index + 1) for index in range(len(zones))), np.minimum(max_mw, ramp_mw)
+    return Reserves(names, requirement_mw, zones == 1, cost_per_mwh, max_mw, ramp_mw=omit_if_unlimited(ramp_mw))
 
 
 def _format_entry(index: int, template: str, values: FloatArray) -> str:
     return template.format(index + 1, values[index])
-
-
-def describe_reserve_ramps(reserves: Reserves | None, gen: FloatArray) -> list[str]:
-    """MATPOWER also limits a generator's reserve to its ``ramp_10``."""
-    if reserves is None or gen.shape[1] <= _RAMP_COLUMN:
-        return []
-    ramp_mw, p_max_mw, p_min_mw = (gen[:, COLUMNS["gen"].index(name)] for name in ("ramp_10", "Pmax", "Pmin"))
-    rows = np.flatnonzero((ramp_mw > 0) & (ramp_mw < np.minimum(reserves.max_mw, p_max_mw - p_min_mw)))
-    warning = f"ramp_10 does not limit reserve; lower mpc.reserves.qty of {len(rows)} generator(s) if it should"
-    return [f"{warning}; the first is gen {rows[0] + 1}"] if len(rows) else []

@@ -63,8 +63,11 @@ def add_fixed_injections(
         buses.get_bus(load).load_mva += complex(load.p0, load.q0)
         buses.get_bus(load).load_limits.append(LoadLimit(load.Index, complex(load.p0, load.q0)))
         power_mva[load.Index] = abs(complex(load.p0, load.q0))
-    for shunt in filter(buses.is_connected, network.get_shunt_compensators(all_attributes=True).itertuples()):
+    for shunt in network.get_shunt_compensators(all_attributes=True).itertuples():
         bus = buses.get_bus(shunt)
+        if not buses.is_connected(shunt):
+            bus.has_open_shunt = True
+            continue
         bus.shunt_mva += siemens[shunt.Index] * bus.base_kv**2
         power_mva[shunt.Index] = abs(siemens[shunt.Index]) * bus.base_kv**2
     return power_mva

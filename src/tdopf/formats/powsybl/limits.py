@@ -16,6 +16,7 @@ from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.operational_limits import (
     FLOW_LIMIT_CLASSES,
     OperationalLimit,
+    add_implied_permanent_limits,
     lacks_winding,
     list_limits,
     select_emergency_limits,
@@ -39,7 +40,7 @@ class FlowLimits:
         self._graph = SwitchGraph(archive, network, prefers_connectivity_nodes=True)
         self._element_ids = {terminal.id: element_id for (element_id, _), terminal in buses.terminals.items()}
         self._ends = {terminal.id: int(side != "1") for (_, side), terminal in buses.terminals.items()}
-        self._limits = list(list_limits(archive, FLOW_LIMIT_CLASSES))
+        self._limits = add_implied_permanent_limits(archive, list(list_limits(archive, FLOW_LIMIT_CLASSES)))
         self._emergency_limits = select_emergency_limits(archive, self._limits)
         self._branches = {branch.id: branch for branch in elements.branches}
         self._generators = {generator.id: generator for generator in elements.generators}
@@ -87,7 +88,8 @@ class FlowLimits:
         for terminal_id, levels in self._emergency_limits.items():
             if self._element_ids.get(terminal_id) in self._branches:
                 self._limit_branch(self._archive.objects[terminal_id], [[], *levels])
-        for limit in list_limits(self._archive, FLOW_LIMIT_CLASSES, is_dc=True):
+        dc_limits = list(list_limits(self._archive, FLOW_LIMIT_CLASSES, is_dc=True))
+        for limit in add_implied_permanent_limits(self._archive, dc_limits):
             for terminal in limit.terminals if limit.kind == "patl" else ():
                 self._check_dc_limit(limit, terminal)
         if self._problems:

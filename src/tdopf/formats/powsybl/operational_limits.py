@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from operator import attrgetter
 
 from tdopf.formats.powsybl.archive import Archive, CimObject
@@ -25,6 +25,11 @@ class OperationalLimit:
     # 1 or -1 if it limits only the power into or out of its terminal. A negative ``value`` then requires a flow.
     sign: int = 0
     duration_s: float = math.inf
+    is_implied: bool = False  # A temporary limit in place of a permanent one.
+
+    @property
+    def set_id(self) -> str:
+        return self.item.properties.get("OperationalLimit.OperationalLimitSet", "")
 
     @property
     def is_current(self) -> bool:
@@ -70,7 +75,9 @@ def list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool =
             value, sign = -value, -1
         elif direction == "high" and item.class_name == "ActivePowerLimit" and not unit:
             sign = 1
-        duration_s = limit_type.parse_number("OperationalLimitType.acceptableDuration", 0.0) or math.inf
+        duration_s = limit_type.parse_number("OperationalLimitType.acceptableDuration", math.inf)
+        if not duration_s and limit_type.properties.get("OperationalLimitType.isInfiniteDuration") == "true":
+            duration_s = math.inf
         kind = _get_limit_kind(limit_type, item, direction)
         yield OperationalLimit(item, kind, value if sign else max(value, 0.0), terminals, unit, sign, duration_s)
 
@@ -93,25 +100,65 @@ def lacks_winding(archive: Archive, limit: OperationalLimit) -> bool:
     return limit.is_current and len(limit.terminals) > 1 and limit.terminals[0].id in archive.windings
 
 
+def _is_temporary_bound(archive: Archive, limit: OperationalLimit) -> bool:
+    """Return whether ``limit`` is a temporary limit or a tripping current on the magnitude of a flow."""
+    return limit.kind in ("tatl", "tc") and limit.value > 0 and not limit.sign and not lacks_winding(archive, limit)
+
+
+def add_implied_permanent_limits(archive: Archive, limits: list[OperationalLimit]) -> list[OperationalLimit]:
+    """Add a permanent limit for each temporary one that no permanent limit of its terminals and class implies.
+
+    A flow that is allowed only for some time cannot be exceeded permanently.
+    """
+    lowest: dict[tuple[str, str], float] = defaultdict(lambda: math.inf)
+    implied = []
+    for limit in sorted(limits, key=lambda limit: (limit.value, limit.kind != "patl")):
+        keys = [(terminal.id, limit.item.class_name) for terminal in limit.terminals]
+        is_temporary = _is_temporary_bound(archive, limit)
+        if is_temporary and any(limit.value < lowest[key] for key in keys):
+            implied.append(replace(limit, kind="patl", is_implied=True))
+        if is_temporary or (limit.kind == "patl" and not limit.sign):
+            lowest.update({key: min(lowest[key], limit.value) for key in keys})
+    return [*limits, *implied]
+
+
 def select_emergency_limits(
     archive: Archive, limits: Iterable[OperationalLimit]
 ) -> dict[str, list[list[OperationalLimit]]]:
-    """Return, by terminal id, the temporary limits of each class that are the ratings B, then those that are C.
-
-    The lowest of all sets applies for each duration. B is the lowest of those, and C the highest.
-    """
-    lowest: dict[tuple[str, str], dict[float, OperationalLimit]] = defaultdict(dict)
-    for limit in sorted(limits, key=attrgetter("value")):
-        is_usable = limit.value > 0 and not limit.sign and not lacks_winding(archive, limit)
-        if limit.kind == "tatl" and is_usable and limit.duration_s >= _SHORTEST_EMERGENCY_S:
+    """Return, by id of a terminal with temporary limits, the limits that bound its rating B, and those that bound C."""
+    by_terminal: dict[str, list[OperationalLimit]] = defaultdict(list)
+    for limit in limits:
+        is_permanent = limit.kind == "patl" and not limit.is_implied and limit.value > 0 and not limit.sign
+        if _is_temporary_bound(archive, limit) or (is_permanent and not lacks_winding(archive, limit)):
             for terminal in limit.terminals:
-                lowest[terminal.id, limit.item.class_name].setdefault(limit.duration_s, limit)
-    selected: dict[str, list[list[OperationalLimit]]] = {}
-    for (terminal_id, _), by_duration in lowest.items():
-        ascending, (rating_b, rating_c) = list(by_duration.values()), selected.setdefault(terminal_id, [[], []])
-        rating_b.append(ascending[0])
-        rating_c.append(ascending[-1])
-    return selected
+                by_terminal[terminal.id].append(limit)
+    return {
+        terminal_id: _select_terminal_limits(own)
+        for terminal_id, own in by_terminal.items()
+        if any(map(_is_emergency_limit, own))
+    }
+
+
+def _is_emergency_limit(limit: OperationalLimit) -> bool:
+    return limit.kind == "tatl" and limit.duration_s >= _SHORTEST_EMERGENCY_S
+
+
+def _select_terminal_limits(limits: list[OperationalLimit]) -> list[list[OperationalLimit]]:
+    """Every temporary limit bounds B. C is the most that each set allows for the shortest duration that it states.
+
+    Sets without a permanent limit count as one, which complements each set that has no temporary limit.
+    """
+    temporary = [limit for limit in limits if limit.kind != "patl"]
+    complete_ids = {limit.set_id for limit in limits if limit.kind == "patl"}
+    groups: dict[tuple[str, str], list[OperationalLimit]] = defaultdict(list)  # By set and class.
+    for limit in filter(_is_emergency_limit, limits):
+        groups[limit.set_id if limit.set_id in complete_ids else "", limit.item.class_name].append(limit)
+    covered_ids = {set_id for set_id, _ in groups}
+    uncovered_ids = set() if "" in covered_ids else complete_ids - covered_ids
+    permanent = [limit for limit in limits if limit.kind == "patl" and limit.set_id in uncovered_ids]
+    shortest = [min(group, key=attrgetter("duration_s", "value")) for group in groups.values()]
+    transient = [limit for limit in temporary if not _is_emergency_limit(limit)]
+    return [[*permanent, *temporary], [*permanent, *transient, *shortest]]
 
 
 def apply_voltage_limits(archive: Archive, buses: BusTable) -> None:

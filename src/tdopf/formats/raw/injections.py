@@ -45,11 +45,19 @@ def add_load(record: Record, context: Context) -> None:
 
 
 def add_fixed_shunt(record: Record, context: Context) -> None:
-    context.find_bus(record, "I").shunt_mva += record.parse_flag("STATUS") * record.parse_complex("GL", "BL")
+    _add_shunt(record, context, record.parse_complex("GL", "BL"))
 
 
 def add_switched_shunt(record: Record, context: Context) -> None:
-    context.find_bus(record, "I").shunt_mva += record.parse_flag("STATUS") * 1j * record.parse_number("BINIT")
+    _add_shunt(record, context, 1j * record.parse_number("BINIT"))
+
+
+def _add_shunt(record: Record, context: Context, shunt_mva: complex) -> None:
+    bus = context.find_bus(record, "I")
+    if record.parse_flag("STATUS"):
+        bus.shunt_mva += shunt_mva
+    elif shunt_mva:
+        bus.has_open_shunt = True
 
 
 def check_induction_machine(record: Record, context: Context) -> None:

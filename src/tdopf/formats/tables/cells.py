@@ -1,7 +1,7 @@
 """Conversion of a table column from its stored type to text, numbers, integers or booleans."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -15,11 +15,14 @@ _NUMBER_PATTERN = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|inf|infinity)$"
 _AMBIGUOUS_PATTERN = r"^[-+]?[1-9]\d?\d?[{marks}]\d\d\d$"
 # A thousands separator has one to three digits before it, not a lone zero, and exactly three after it.
 _DECIMAL_EVIDENCE_PATTERN = r"(^[-+]?0?|\d\d\d\d)[{mark}]|[{mark}](\d?\d?$|\d\d\d\d|\d*[eE])"
+# Integers with several thousands separators, and with any number of them.
+_MILLIONS_PATTERN, _THOUSANDS_PATTERN = (rf"^[-+]?[1-9]\d?\d?([{{mark}}]\d\d\d){count}$" for count in ("{{2,}}", "+"))
 _GROUPED_PATTERNS = {
     ",": r"^[-+]?[1-9]\d?\d?(,\d\d\d)+\.\d+$",
     ".": r"^[-+]?[1-9]\d?\d?(\.\d\d\d)+,\d+$",
     " ": r"^[-+]?[1-9]\d?\d?( \d\d\d)+([.,]\d+)?$",
 }
+_TICKS_PER_SECOND = {"s": 1.0, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _MAX_QUOTED_LENGTH = 200
 _TRUE_WORDS = ("true", "yes", "y", "t", "on", "1", "1.0", "1,0")
 _FALSE_WORDS = ("false", "no", "n", "f", "off", "0", "0.0", "0,0")
@@ -45,20 +48,52 @@ def find_decimal_mark(
 
     A cell such as 0,5 is evidence. Without one, a separator in ``ratio_columns`` is, and then the delimiter.
     """
-    numbers, ratios = (
-        [trim_text(values) for values in columns if not pa.types.is_primitive(values.type)]
-        for columns in (number_columns, ratio_columns)
-    )
-
-    def has_match(texts: list[pa.ChunkedArray], pattern: str) -> bool:
-        return any(pc.any(pc.match_substring_regex(text, pattern)).as_py() for text in texts)
-
-    marks = [mark for mark in ".," if has_match(numbers, _DECIMAL_EVIDENCE_PATTERN.format(mark=mark))]
+    marks = _list_evident_decimal_marks(number_columns)
     if not marks and delimiter in DECIMAL_COMMA_DELIMITERS:
-        marks = [mark for mark in ".," if has_match(ratios, f"[{mark}]")]
+        marks = _list_matching_marks(ratio_columns, "[{mark}]")
         if not marks:
             return "," if delimiter == ";" else None
     return None if len(marks) > 1 else (marks or ["."])[0]
+
+
+def _list_evident_decimal_marks(number_columns: Iterable[pa.ChunkedArray]) -> list[str]:
+    return _list_matching_marks(number_columns, _DECIMAL_EVIDENCE_PATTERN)
+
+
+def _list_matching_marks(columns: Iterable[pa.ChunkedArray], pattern: str) -> list[str]:
+    """Return each of the point and the comma that, as the ``mark`` of ``pattern``, matches a cell of text."""
+    texts = [trim_text(values) for values in columns if not pa.types.is_primitive(values.type)]
+    return [
+        mark
+        for mark in ".,"
+        if any(pc.any(pc.match_substring_regex(text, pattern.format(mark=mark))).as_py() for text in texts)
+    ]
+
+
+def find_thousands_separator(number_columns: Sequence[pa.ChunkedArray]) -> str | None:
+    """Return the separator of thousands if cells show it, as 0.5 and 1,000,000 do, and none contradicts them."""
+    separators = {".,".replace(mark, "") for mark in _list_evident_decimal_marks(number_columns)}
+    separators.update(_list_matching_marks(number_columns, _MILLIONS_PATTERN))
+    return separators.pop() if len(separators) == 1 else None
+
+
+def remove_thousands_separator(values: pa.ChunkedArray, separator: str) -> pa.ChunkedArray:
+    """Remove ``separator`` from the whole numbers of a column of text."""
+    if pa.types.is_primitive(values.type):
+        return values
+    text = trim_text(values)
+    is_grouped = pc.match_substring_regex(text, _THOUSANDS_PATTERN.format(mark=separator))
+    return pc.if_else(is_grouped, pc.replace_substring(text, separator, ""), text)
+
+
+def convert_durations(
+    values: pa.ChunkedArray, name: str, unit_seconds: float | None, problems: ProblemList
+) -> pa.ChunkedArray:
+    """Return durations as multiples of ``unit_seconds``, which is None for a column that is no time."""
+    if unit_seconds is None:
+        problems.add(f"the column {name!r} has type {values.type}; expected numbers")
+    ticks_per_unit = _TICKS_PER_SECOND[values.type.unit] * (unit_seconds or 1.0)
+    return pc.divide(values.cast(pa.int64()).cast(pa.float64(), safe=False), ticks_per_unit)
 
 
 def convert_numbers(

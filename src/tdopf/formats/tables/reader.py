@@ -22,17 +22,20 @@ import pyarrow.csv as arrow_csv
 from tdopf.formats.tables.cells import (
     DECIMAL_COMMA_DELIMITERS,
     convert_booleans,
+    convert_durations,
     convert_integers,
     convert_numbers,
     convert_text,
     find_decimal_mark,
+    find_thousands_separator,
+    remove_thousands_separator,
     trim_text,
 )
 from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.resource_errors import raise_if_resource_error
 from tdopf.formats.tables.row_checks import abbreviate_cells, check_rows
-from tdopf.formats.tables.synonyms import find_meant_column
+from tdopf.formats.tables.synonyms import find_meant_column, is_time_offset
 from tdopf.model.errors import InputError
 from tdopf.model.identifiers import normalize_name
 
@@ -82,6 +85,7 @@ class Column:
     required: bool = False  # The header must have it; its cells may still be empty.
     is_data_cell: Callable[[str], bool] | None = None  # Distinguishes a data row above the header from a title.
     known_names: frozenset[str] | None = None  # Normalized. Above the header, a cell that resembles none is a title's.
+    unit_seconds: float | None = None  # Of a length of time, which Parquet can also store as a duration.
 
 
 @dataclass(frozen=True, slots=True)
@@ -110,12 +114,19 @@ def read_file(path: Path) -> bytes:
 
 
 def parse_table(
-    data: bytes, source: str, columns: Sequence[Column], *, is_lenient: bool = False, ignores_synonyms: bool = False
+    data: bytes,
+    source: str,
+    columns: Sequence[Column],
+    *,
+    is_lenient: bool = False,
+    ignores_synonyms: bool = False,
+    reads_plain_numbers: bool = False,
 ) -> Table:
     """Parse CSV or Parquet ``data``; ``source`` names it in error messages.
 
-    The options are for a stored table that was accepted without a check: ``is_lenient`` omits those for damaged CSV
-    rows, and ``ignores_synonyms`` that for other names of ``columns``.
+    The options are for a stored table that earlier rules accepted: ``is_lenient`` omits the checks for damaged CSV
+    rows, and ``ignores_synonyms`` that for other names of ``columns``. With ``reads_plain_numbers``, a duration is its
+    count of ticks, and a whole number has no thousands separator.
     """
     problems, warnings = ProblemList(source), []
     try:
@@ -138,6 +149,8 @@ def parse_table(
             for kinds in (_NUMERIC_KINDS, (ColumnKind.RATIO,))
         )
         decimal_mark = find_decimal_mark(numbers, ratios, delimiter)
+        if not reads_plain_numbers:
+            cells = _normalize_numbers(cells, columns, find_thousands_separator(numbers), problems)
         converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise_if_resource_error(error)
@@ -314,6 +327,7 @@ def _match_header(
     names = [_normalize_name(name) for name in header]
     declared = {column.name: column for column in columns}
     absent = [name for name in declared if name not in names]
+    offset_name = next((column.name for column in columns if column.unit_seconds and is_time_offset(column.name)), None)
     problems = ProblemList(source)
     for name, column in declared.items():
         if column.required and name in absent:
@@ -323,7 +337,8 @@ def _match_header(
     for original, name in zip(header, names, strict=True):
         if name in declared:
             continue
-        if not ignores_synonyms and (meant := find_meant_column(name, declared)):
+        meant = find_meant_column(name, declared) or (offset_name if is_time_offset(name) else None)
+        if meant and not ignores_synonyms:
             problems.add(f"unknown column {original!r}; did you mean {meant!r}? If not, remove the column")
         elif similar := difflib.get_close_matches(name, absent, n=1, cutoff=0.7):
             problems.add(f"unknown column {original!r}; did you mean {similar[0]!r}?")
@@ -357,6 +372,22 @@ def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Bu
     except csv.Error as error:
         raise InputError(f"{source}: {error}") from error
     return copy_to_arrow(output.getvalue().encode())
+
+
+def _normalize_numbers(
+    cells: pa.Table, columns: Sequence[Column], separator: str | None, problems: ProblemList
+) -> pa.Table:
+    """Convert durations to their column's unit, and remove the thousands ``separator`` from amounts."""
+    for column in columns:
+        if column.kind not in _NUMERIC_KINDS or column.name not in cells.column_names:
+            continue
+        values = cells[column.name]
+        if pa.types.is_duration(values.type):
+            values = convert_durations(values, column.name, column.unit_seconds, problems)
+        elif separator and column.kind is ColumnKind.NUMBER:
+            values = remove_thousands_separator(values, separator)
+        cells = cells.set_column(cells.column_names.index(column.name), column.name, values)
+    return cells
 
 
 def _convert_column(

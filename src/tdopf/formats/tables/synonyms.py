@@ -62,11 +62,26 @@ _GROUP_PATTERNS = [
     ("flow_min_mw", re.compile("(?:p|flow|power)?(?:min|minimum|lower|reverse)(?:flow|limit)?(?:[km]w)?")),
     ("flow_max_mw", re.compile(".*(?:[km]w|max|maximum|upper|limit|forward)")),
 ]
+_TIME_UNITS = "s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|intervals?|periods?"
+_OFFSET_PATTERN = re.compile(
+    "(?:time|forecast|interval|advisory|relative)?"
+    f"(?:(?:{_TIME_UNITS})?(?:offset|lead(?:time)?|horizon|(?:look)?ahead|timedelta|deltat|dt|fromnow|fromstart)s?"
+    f"(?:in)?(?:{_TIME_UNITS})?|(?:t|time)?(?:mins|minutes|hours|seconds))"
+)
+
+
+def is_time_offset(name: str) -> bool:
+    """Return whether a column called ``name`` usually holds the time from the start of a forecast."""
+    return bool(_OFFSET_PATTERN.fullmatch(_extract_letters(name)))
+
+
+def _extract_letters(name: str) -> str:
+    return re.sub(r"[\W_]", "", name.lower())
 
 
 def find_meant_column(name: str, declared_names: Container[str]) -> str | None:
     """Return the one of ``declared_names`` that the undeclared ``name`` usually means."""
-    letters = re.sub(r"[\W_]", "", name.lower())
+    letters = _extract_letters(name)
     patterns = _PATTERNS if "p_mw" in declared_names else _PATTERNS + _GROUP_PATTERNS
     return next(
         (column for column, pattern in patterns if column in declared_names and pattern.fullmatch(letters)), None
