@@ -9,7 +9,14 @@ import pytest
 from tdopf.api.tokens import TokenGrant
 from tdopf.client import Client
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.named_tokens import NamedToken, read_named_tokens, recover_named_tokens, write_named_tokens
+from tdopf.cluster.catalog.named_tokens import (
+    NamedToken,
+    NamedTokens,
+    read_named_tokens,
+    read_replica_named_tokens,
+    recover_named_tokens,
+    write_named_tokens,
+)
 from tdopf.cluster.catalog.tokens import compute_token_digest
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import fence_writes
@@ -112,10 +119,9 @@ async def test_write_of_a_gateway_whose_clock_stopped_during_the_revocation_fail
 async def test_lost_revocation_revives_no_named_token(cluster, has_survivor):
     async with run_access_control(cluster, "first", is_paused=True) as first:
         await add_tokens(first, "revoked", "kept")
-        outdated, _ = await read_named_tokens(first.context.etcd)
+        outdated = (await read_named_tokens(first.context.etcd)).record
         await first.access.revoke_named_tokens(["revoked"])
-        _, revision = await read_named_tokens(first.context.etcd)
-        assert await write_named_tokens(first.context.etcd, outdated, revision)
+        assert await write_named_tokens(first.context, outdated, await read_named_tokens(first.context.etcd))
         async with run_access_control(cluster, "added") as added:
             assert await get_statuses(added, "revoked", "kept", cluster.tokens.read) == [503, 503, 200]
             with pytest.raises(HttpError, match="cluster resume"):
@@ -127,6 +133,42 @@ async def test_lost_revocation_revives_no_named_token(cluster, has_survivor):
             for gateway in (first, added):
                 await gateway.access.refresh_rotations()
                 assert await get_statuses(gateway, "revoked", "kept") == [401, 200 if has_survivor else 401]
+
+
+@pytest.mark.anyio
+async def test_token_that_etcd_lists_as_revoked_is_refused_by_a_gateway_with_a_higher_generation(cluster):
+    async with run_access_control(cluster, "survivor", is_paused=True) as survivor:
+        await add_tokens(survivor, "revoked", "kept")
+        stored = await read_named_tokens(survivor.context.etcd)
+        rebuilt = NamedTokens(1, revoked_digests=frozenset([compute_token_digest("revoked")]))
+        assert await write_named_tokens(survivor.context, rebuilt, stored)
+        await survivor.access.refresh_rotations()
+        assert await get_statuses(survivor, "revoked") == [401]
+        await survivor.access.named_tokens.store_missing_state(0)
+        async with run_access_control(cluster, "added") as added:
+            assert await get_statuses(added, "revoked", "kept") == [401, 200]
+
+
+@pytest.mark.anyio
+async def test_change_of_one_token_writes_a_small_part_of_the_record_once_every_host_is_upgraded(cluster):
+    async def count_written_bytes(change):
+        revision = (await gateway.context.etcd.get_prefix(keys.HISTORY_ID)).revision
+        await change
+        items = (await gateway.context.etcd.get_prefix(keys.NAMED_TOKEN_ROOT)).items
+        return sum(len(item.value) for item in items if item.mod_revision > revision)
+
+    names = [f"operator-{index}" for index in range(5000)]
+    async with run_access_control(cluster, "first") as gateway:
+        with patch.object(gateway.context.directory, "have_hosts_reached", lambda version: version <= 5):
+            await add_tokens(gateway, *names)
+        assert list((await read_named_tokens(gateway.context.etcd)).parts) == [keys.NAMED_TOKENS]
+        await add_tokens(gateway, "migrated")
+        assert await count_written_bytes(add_tokens(gateway, "added")) < 4000
+        assert await count_written_bytes(gateway.access.revoke_named_tokens([names[0]])) < 8000
+        async with run_access_control(cluster, "other", is_paused=True) as other:
+            assert other.access.named_tokens.record == gateway.access.named_tokens.record
+            assert await get_statuses(other, *names[:2], "migrated", "added") == [401, 200, 200, 200]
+        assert await read_replica_named_tokens(gateway.context) == [gateway.access.named_tokens.record] * 3
 
 
 @pytest.mark.parametrize("is_revocation_lost", [False, True])
@@ -170,3 +212,12 @@ def test_restoration_brings_back_named_tokens_only_on_request_and_never_a_revoke
             client.revoke_tokens("kept")
         run_tdopf(*arguments, "--keep-tokens")
         assert list_statuses(target, tokens) == [401, 401]
+
+
+def test_log_of_changes_abbreviates_the_names_of_a_large_request(tmp_path):
+    names = [f"operator-{index:030d}" for index in range(3000)]
+    with start_cluster(tmp_path, roles=GATEWAY_ROLES) as cluster, Client(cluster.urls, cluster.tokens.admin) as client:
+        client.create_tokens(TokenGrant(name, ("read",)) for name in names)
+        client.revoke_tokens(*names)
+        expected = " ".join(names[:1638]) + " (and 1362 more)"
+        assert [each.details for each in client.list_changes()] == [expected] * 2

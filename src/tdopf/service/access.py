@@ -31,6 +31,7 @@ from tdopf.cluster.catalog.tokens import (
     retire_digests,
     rotate_token,
     save_missing_tokens,
+    select_newer_rotation,
     write_rotation,
 )
 from tdopf.cluster.etcd.admission import TrafficClass
@@ -174,7 +175,7 @@ class AccessControl:
                 if self._etcd_rotations.get(scope) != rotation:
                     raise
                 break
-        self._adopt_rotations({scope: rotation})
+        self._adopt_rotations({scope: rotation}, is_from_etcd=True)
         await self._write_copy()
         await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
         await asyncio.sleep(max(_PROPAGATION_SECONDS - overlap_seconds, 0.0))
@@ -265,7 +266,7 @@ class AccessControl:
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
         self._has_read_etcd, self._read_revision = True, result.revision
-        self._adopt_rotations(self._etcd_rotations)
+        self._adopt_rotations(self._etcd_rotations, is_from_etcd=True)
         self._is_replacement_pending = False
         self._confirmed_at, self._refreshed_at = max(self._confirmed_at, started_at), time.monotonic()
         return [None]
@@ -291,7 +292,7 @@ class AccessControl:
 
         if not all(map(is_current, self._rotations)):
             for rotations in await read_replica_rotations(self._context):
-                self._adopt_rotations(rotations)
+                self._adopt_rotations(rotations, is_from_etcd=False)
         if not all(map(is_current, self._rotations)):
             raise StorageUnavailableError("no reachable etcd member has the newest token rotations")
         await self.named_tokens.follow_replicas(generations.get(NAMED_SCOPE))
@@ -326,12 +327,10 @@ class AccessControl:
                     await asyncio.to_thread(write_durably, self._copy_path, encode_rotation_file(rotations))
                     self._copy = rotations
 
-    def _adopt_rotations(self, rotations: Rotations) -> None:
+    def _adopt_rotations(self, rotations: Rotations, *, is_from_etcd: bool) -> None:
         for scope, rotation in rotations.items():
             if known := self._stored.get(scope):
-                # A gateway of directory version 3 drops the retired digests when it writes a record.
-                newer, older = (known, rotation) if known.generation > rotation.generation else (rotation, known)
-                rotation = retire_digests(newer, older.known_digests)
+                rotation = select_newer_rotation(known, rotation, is_from_etcd=is_from_etcd)
             elif self._is_first_start:  # A new gateway's file is not an edit, and may be older than the record.
                 rotation = retire_digests(rotation, [compute_token_digest(getattr(self._file_tokens, scope))])
             self._stored = self._stored | {scope: rotation}

@@ -9,7 +9,7 @@ from async_lru import alru_cache
 from tdopf.api.types import ClusterHealth, GridHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.records import MAX_LISTED_FEEDERS, GridRecord
 from tdopf.cluster.catalog.transitions import get_current_failure, get_stale_reason, select_next_case
 from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
@@ -32,7 +32,7 @@ from tdopf.service.model_health import check_models
 from tdopf.service.views import convert_record
 
 _MIN_DAYS_UNTIL_FULL = 14
-_MAX_REASON_LENGTH, _MAX_LISTED_FEEDERS = 200, 10
+_MAX_REASON_LENGTH = 200
 _SUPERVISOR_TIMEOUT_SECONDS = 2.0  # As for a node.
 _VOTE_TIMEOUT_SECONDS = 0.15  # A client waits 0.25 s for the readiness.
 _GATEWAY_TIMEOUT_SECONDS, _READINESS_WAIT_SECONDS = 2.0, 1.5
@@ -220,8 +220,9 @@ def _find_insecure_results(grids: list[GridRecord]) -> Iterator[str]:
 def _find_new_emergencies(grids: list[GridRecord]) -> Iterator[str]:
     for grid in grids:
         if grid.latest and (names := grid.latest.new_emergency_feeders):
-            remainder = f" and {len(names) - _MAX_LISTED_FEEDERS} more" if len(names) > _MAX_LISTED_FEEDERS else ""
-            listed = ", ".join(names[:_MAX_LISTED_FEEDERS]) + remainder
+            remaining_count = grid.latest.new_emergency_feeder_count - MAX_LISTED_FEEDERS
+            remainder = f" and {remaining_count} more" if remaining_count > 0 else ""
+            listed = ", ".join(names[:MAX_LISTED_FEEDERS]) + remainder
             yield f"in the latest result of grid {grid.name}, feeders newly exceed an emergency limit: {listed}"
 
 

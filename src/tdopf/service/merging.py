@@ -64,7 +64,7 @@ async def ingest_forecast(
 
 def _find_revoked(gateway: Gateway, contributions: Sequence[Contribution]) -> dict[str, str]:
     """Return the reason by feeder. The time of its creation distinguishes a token from a successor of its name."""
-    tokens = gateway.access.named_tokens.record.tokens.values()
+    tokens = gateway.access.named_tokens.record.unrevoked_tokens.values()
     valid_names = {(token.name, token.created_at) for token in tokens} | {(name, 0.0) for name in SCOPE_PRINCIPALS}
     return {
         each.feeder: _REVOKED_REASON

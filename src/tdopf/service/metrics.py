@@ -120,7 +120,7 @@ def _collect_grid_values(grid: GridRecord, health: ClusterHealth, now: float) ->
         values |= {
             "latest_stale": get_stale_reason(grid, case, now) is not None,
             "latest_degraded": case.violation_count > 0 or case.shedding_description is not None,
-            "latest_new_emergency_feeders": len(grid.latest.new_emergency_feeders),
+            "latest_new_emergency_feeders": grid.latest.new_emergency_feeder_count,
             "latest_unserved_megawatts": case.unserved_mw,
             "latest_reserve_shortfall_megawatts": case.reserve_shortfall_mw,
             "latest_penalty_dollars_per_hour": case.penalty_cost,

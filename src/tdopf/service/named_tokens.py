@@ -16,6 +16,7 @@ from tdopf.cluster.catalog.named_tokens import (
     encode_generation,
     read_named_tokens,
     read_replica_named_tokens,
+    revoke_digests,
     write_named_tokens,
 )
 from tdopf.cluster.catalog.tokens import compute_next_generation, compute_token_digest
@@ -55,7 +56,7 @@ class NamedTokenCopy:
         """Take a linearizable read of ``keys.NAMED_TOKEN_GENERATION``, and read the record if that has changed."""
         value, mod_revision = (generation_item.value, generation_item.mod_revision) if generation_item else (b"", 0)
         if value != encode_generation(self._etcd_generation):
-            record, mod_revision = await read_named_tokens(self._context.etcd)
+            record, _, mod_revision = await read_named_tokens(self._context.etcd)
             self._adopt_record(record)
             self._etcd_generation = record.generation
         self._mod_revision = mod_revision
@@ -72,9 +73,10 @@ class NamedTokenCopy:
     async def store_missing_state(self, counter: int) -> int:
         """Give etcd a record that it has lost, raise the storage nodes' ``counter`` to etcd's, and return it."""
         if self._etcd_generation < self.record.generation:
-            current, mod_revision = await read_named_tokens(self._context.etcd)
-            if current.generation < self.record.generation:
-                await write_named_tokens(self._context.etcd, self.record, mod_revision)
+            stored = await read_named_tokens(self._context.etcd)
+            self._adopt_record(stored.record)
+            if stored.record.generation < self.record.generation:
+                await write_named_tokens(self._context, self.record, stored)
         if counter < (generation := self._etcd_generation):
             await advance_counter(self._context.blobs, format_token_counter(NAMED_SCOPE), generation)
         return max(counter, generation)
@@ -86,14 +88,16 @@ class NamedTokenCopy:
             raise StorageUnavailableError("no majority of the storage nodes confirms that the named tokens are current")
         min_generation = max(counters.get(NAMED_SCOPE, 0), self.min_generation, self.record.generation)
         while True:
-            record, mod_revision = await read_named_tokens(etcd)
-            if record.generation < min_generation:  # A newer generation would hide the loss of a revocation.
+            stored = await read_named_tokens(etcd)
+            if (
+                record := stored.record
+            ).generation < min_generation:  # A newer generation would hide the loss of a revocation.
                 raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
             if (updated := transition(record)) == record:
                 break
             record = replace(updated, generation=compute_next_generation(record.generation, CLUSTER_CLOCK.get_time()))
             try:
-                if await write_named_tokens(etcd, record, mod_revision):
+                if await write_named_tokens(self._context, record, stored):
                     break
             except HttpError:  # A retransmission finds the request's token revoked by the first transmission.
                 if self.record != record:
@@ -103,5 +107,8 @@ class NamedTokenCopy:
         await advance_counter(blobs, format_token_counter(NAMED_SCOPE), record.generation)
 
     def _adopt_record(self, record: NamedTokens) -> None:
+        """After a rebuild, a later record can have the lower generation, so the revocations of any record apply."""
         if record.generation > self.record.generation:
             self.record, self._principals = record, {}
+        elif not record.revoked_digests <= self.record.revoked_digests:
+            self.record, self._principals = revoke_digests(self.record, record.revoked_digests), {}

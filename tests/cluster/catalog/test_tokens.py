@@ -1,6 +1,14 @@
 import pytest
+from msgspec.structs import replace
 
-from tdopf.cluster.catalog.tokens import compute_token_digest, resolve_rotations, rotate_token
+from tdopf.cluster.catalog.tokens import (
+    TokenRotation,
+    compute_token_digest,
+    resolve_rotations,
+    retire_digests,
+    rotate_token,
+    select_newer_rotation,
+)
 from tdopf.cluster.config.directory import Tokens, generate_tokens
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 
@@ -35,7 +43,6 @@ def test_edit_of_the_file_after_a_loss_overrides_the_lost_rotations(monkeypatch)
     assert edited.generation > lost.generation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a token that the operator chose has no checksum")
 def test_flipped_bit_in_a_chosen_file_token_is_no_edit():
     rotations = resolve_rotations(Tokens("reader-0", "submitter", "administrator"), {})
     assert resolve_rotations(Tokens("reader-1", "submitter", "administrator"), rotations) == rotations
@@ -46,3 +53,27 @@ def test_flipped_bit_in_a_generated_file_token_is_no_edit():
     rotations = resolve_rotations(tokens, {})
     damaged = Tokens(tokens.read[:-1] + chr(ord(tokens.read[-1]) ^ 1), tokens.submit, tokens.admin)
     assert resolve_rotations(damaged, rotations) == rotations
+
+
+def rotate_in_turn(*tokens):
+    rotation = resolve_rotations(FILE_TOKENS, {})["admin"]
+    for token in tokens:
+        rotation = rotate_token(rotation, token, 0, 0)
+    return rotation
+
+
+@pytest.mark.parametrize("outdated", [rotate_in_turn("leaked"), rotate_in_turn("leaked", "leaked")])
+@pytest.mark.parametrize("token", ["random", "admin"])
+def test_retired_token_is_not_adopted_despite_its_higher_generation(outdated, token):
+    rebuilt = retire_digests(TokenRotation(1, compute_token_digest("admin"), token), [compute_token_digest("leaked")])
+    assert select_newer_rotation(outdated, rebuilt, is_from_etcd=True).token == token
+    if token == "random":  # Otherwise only etcd can tell it from a rotation away from the saved token.
+        assert select_newer_rotation(rebuilt, outdated, is_from_etcd=False).token == token
+
+
+@pytest.mark.parametrize("tokens", [("second", "third"), ("second", "admin"), ("second", "admin", "admin")])
+@pytest.mark.parametrize("is_from_etcd", [False, True])
+def test_later_rotation_is_followed_in_either_order_even_if_it_reinstates_a_token(tokens, is_from_etcd):
+    earlier, later = replace(rotate_in_turn(tokens[0]), generation=1), rotate_in_turn(*tokens)
+    assert select_newer_rotation(earlier, later, is_from_etcd=is_from_etcd) == later
+    assert select_newer_rotation(later, earlier, is_from_etcd=is_from_etcd) == later

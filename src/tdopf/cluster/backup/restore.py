@@ -10,7 +10,6 @@ import time
 import uuid
 from collections.abc import Collection, Sequence
 from contextlib import suppress
-from functools import partial
 
 from msgspec import json
 from msgspec.structs import replace
@@ -18,6 +17,7 @@ from msgspec.structs import replace
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
+from tdopf.cluster.backup.tokens import read_saved_tokens, restore_named_tokens
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveRoot, omit_lost_blobs
 from tdopf.cluster.catalog.changes import create_change_put
@@ -27,13 +27,12 @@ from tdopf.cluster.catalog.evidence import advance_counter
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
 from tdopf.cluster.catalog.marks import format_restoration_counter
-from tdopf.cluster.catalog.named_tokens import NamedTokens, read_named_tokens, recover_named_tokens, restore_tokens
-from tdopf.cluster.catalog.tokens import apply_revocations, merge_revocations
+from tdopf.cluster.catalog.tokens import apply_revocations
 from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored, record_clock_gaps
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put, batch_puts
 from tdopf.cluster.runtime.clock import TimeRange
-from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
+from tdopf.cluster.runtime.clock_exchange import measure_time_bounds, measure_timestamp
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement
 from tdopf.cluster.runtime.upgrade import announce_upgrade
@@ -45,8 +44,8 @@ from tdopf.model.errors import InputError
 
 _LEASE_SECONDS = 15
 _CONCURRENT_COPIES = 8
-_KEYS_PER_TRANSACTION = 500
 _MAX_FINAL_KEYS = 4000  # etcd accepts 4,096 operations in a transaction.
+_MAX_FINAL_BYTES = 6 << 20  # Of the grids' records. etcd accepts 8 MiB, and the other keys take under 1 MiB.
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
 
@@ -136,26 +135,24 @@ async def restore_backup(
         for unused in unused_ids:
             if unused.skips_lost_grid:
                 await advance_counter(context.blobs, format_restoration_counter(unused.id), 1)
-        revocations, named_tokens = _read_tokens(directory, number, snapshot)
+        revocations, named_tokens = read_saved_tokens(directory, number, snapshot)
         revoked_scopes = await apply_revocations(context, revocations)
-        await recover_named_tokens(context, 0, partial(restore_tokens, saved=named_tokens, keeps_tokens=keeps_tokens))
-        current_tokens, _ = await read_named_tokens(etcd)
+        omitted_count = await restore_named_tokens(context, snapshot, named_tokens, keeps_tokens=keeps_tokens)
         refs = await list_blobs(snapshot.grids, read_blob)
         mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
-        now, _ = await measure_time_bounds(context)
+        (now, _), created_at = await asyncio.gather(measure_time_bounds(context), measure_timestamp(context))
         # A single clock may still have been behind at the backup, so the time since then is a gap too.
         history = snapshot.clock_history
         clock_gaps = history.add_reading(now.clamp_time(time.time()), 0.0).gaps if history else ()
         grids = tuple(
-            _adapt_grid(grid, unused, damaged, now.earliest, clock_gaps)
+            _adapt_grid(grid, unused, damaged, created_at, clock_gaps)
             for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )
         grids = tuple([await _drop_lost_archive_blobs(context.blobs, grid, damaged) for grid in grids])
         await context.blobs.wait_for_mirrors()
-        for offset in range(0, len(snapshot.changes), _KEYS_PER_TRANSACTION):
-            changes = snapshot.changes[offset : offset + _KEYS_PER_TRANSACTION]
-            await restoration.commit_step(list(map(create_change_put, changes)))
+        for puts in batch_puts([create_change_put(change)] for change in snapshot.changes):
+            await restoration.commit_step(puts)
         await _write_grids(restoration, grids)
     finally:
         await cancel_tasks([renewal])
@@ -164,7 +161,6 @@ async def restore_backup(
     restored = replace(snapshot, grids=grids, lost_blobs=snapshot.lost_blobs & damaged)
     report = create_report(number, restored, refs - restored.lost_blobs, sum(ref.size for ref in refs - damaged))
     damaged_files = sorted(str(directory.get_blob_paths(ref)[0]) for ref in damaged - restored.lost_blobs)
-    omitted_count = sum(not current_tokens.has_digest(digest) for digest in named_tokens.tokens)
     return replace(
         report,
         damaged_files=tuple(damaged_files),
@@ -182,16 +178,6 @@ def _refuse_empty_snapshot(directory: BackupDirectory, number: int) -> None:
             )
 
 
-def _read_tokens(directory: BackupDirectory, number: int, snapshot: Snapshot) -> tuple[dict[str, float], NamedTokens]:
-    """Restoring an earlier snapshot does not undo the revocations that the newest one records."""
-    if number == directory.list_snapshot_numbers()[-1]:
-        return snapshot.token_revocations, snapshot.named_tokens
-    revocations, newest = directory.read_newest_tokens()
-    # The newest snapshot may be of a new cluster before its restoration, which has none of the tokens.
-    named_tokens = restore_tokens(newest, snapshot.named_tokens, keeps_tokens=True)
-    return merge_revocations(snapshot.token_revocations, revocations), named_tokens
-
-
 def _select_grids(snapshot: Snapshot, number: int, names: Collection[str]) -> Snapshot:
     if not names:
         return snapshot
@@ -206,15 +192,17 @@ async def _write_grids(restoration: _Restoration, grids: Sequence[GridSnapshot])
 
     Study coordinators act on a queue entry at once, so the last transaction has as many of them as fit.
     """
+    records = [create_record_put(keys.GRIDS + grid.record.name, grid.record) for grid in grids]
+    if sum(len(put.value) for put in records) > _MAX_FINAL_BYTES:
+        raise InputError(f"the records of {len(records)} grids exceed one transaction: select fewer with --grid")
     for grid in grids:
         await restoration.commit_step(list_range_deletions(grid.record.name))
     puts = [Put(key, value.encode()) for grid in grids for key, value in grid.values.items()]
     entries = [put for put in puts if put.key.startswith(keys.STUDY_ENTRIES)]
     final_count = max(_MAX_FINAL_KEYS - len(grids), 0)
     puts = [put for put in puts if not put.key.startswith(keys.STUDY_ENTRIES)] + entries[final_count:]
-    for offset in range(0, len(puts), _KEYS_PER_TRANSACTION):
-        await restoration.commit_step(puts[offset : offset + _KEYS_PER_TRANSACTION])
-    records = [create_record_put(keys.GRIDS + grid.record.name, grid.record) for grid in grids]
+    for batch in batch_puts([put] for put in puts):
+        await restoration.commit_step(batch)
     await restoration.commit_step([*entries[:final_count], *records])
 
 

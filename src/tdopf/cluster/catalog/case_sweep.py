@@ -26,7 +26,7 @@ from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_store import GridStore, VersionedGrid
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import apply_retention, get_retention_start
-from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, get_prefix_end
+from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, batch_puts, get_prefix_end
 from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
@@ -38,7 +38,6 @@ RECENT_CASE_COUNT = 300
 _MAX_PREDECESSOR_COUNT = 32  # Eight days of collections at the default interval.
 _BATCH_SIZE = 1000
 _MAX_PAGE_RECORDS = 1000
-_CASES_PER_REWRITE = 300
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
 
@@ -169,10 +168,8 @@ class CaseSweep:
             pass
 
     async def _rewrite_cases(self, cases: list[CaseRecord]) -> None:
-        for offset in range(0, len(cases), _CASES_PER_REWRITE):
-            part = cases[offset : offset + _CASES_PER_REWRITE]
-            writes = [create_record_put(key, case) for case in part for key in _build_records(case)]
-            await self._commit(self.index, writes)
+        for puts in batch_puts([create_record_put(key, case) for key in _build_records(case)] for case in cases):
+            await self._commit(self.index, puts)
 
     async def _archive_cases(self, cases: list[CaseRecord]) -> None:
         if not cases:

@@ -23,7 +23,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.forecast_time import format_time
 
 MAX_TIMES_PER_FEEDER = 12
-_FEEDERS_PER_TRANSACTION = 1000
+_FEEDERS_PER_TRANSACTION = 800  # With the longest names, a feeder takes 9.5 KB of etcd's 8 MiB.
 
 Contributions = tuple[Contribution, ...]
 

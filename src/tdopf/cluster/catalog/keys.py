@@ -21,8 +21,10 @@ REIMPORTS = ROOT + "reimports/"  # {grid}: Reimport, under the lease of the gate
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
 TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation
-NAMED_TOKENS = ROOT + "named-tokens/record"  # NamedTokens
-NAMED_TOKEN_GENERATION = ROOT + "named-tokens/generation"  # That record's generation, which is written with it
+NAMED_TOKEN_ROOT = ROOT + "named-tokens/"
+NAMED_TOKENS = NAMED_TOKEN_ROOT + "record"  # NamedTokens: the generation, and before directory version 6 every token
+NAMED_TOKEN_BUCKETS = NAMED_TOKEN_ROOT + "buckets/"  # {index}: NamedTokens, with the digests and names of that hash
+NAMED_TOKEN_GENERATION = NAMED_TOKEN_ROOT + "generation"  # The record's generation, which is written with it
 CHANGES = ROOT + "changes/"  # {change ID}: ChangeRecord
 CANCELLED_REQUESTS = ROOT + "cancelled-requests/"  # {request ID}: exists, under a lease, once it is cancelled
 # The ID of the request that wrote last; see service/preconditions.py.

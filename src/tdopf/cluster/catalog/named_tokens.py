@@ -1,11 +1,15 @@
-"""The named tokens. One record holds them all, and has a generation and a counter like the rotation of a scope.
+"""The named tokens. They form one record, which has a generation and a counter like the rotation of a scope.
 
-The record is too large to read for every request, so a second key repeats its generation.
+The record is too large to read for every request, so a second key repeats its generation. It is also too large to write
+for every change, so it is stored in hash buckets, and a transaction writes only those that change.
 See journal/decisions/named-tokens.md.
 """
 
-from collections.abc import Callable, Collection, Mapping
+import zlib
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec import Struct, json
 from msgspec.structs import replace
@@ -22,15 +26,26 @@ from tdopf.cluster.catalog.evidence import (
 from tdopf.cluster.catalog.tokens import (
     compute_next_generation,
     decode_token_record,
-    measure_generation_time,
     read_replica_items,
 )
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Get, Put
+from tdopf.cluster.etcd.messages import (
+    Compare,
+    Delete,
+    EtcdUnavailableError,
+    Get,
+    KeyValue,
+    Operation,
+    Put,
+    get_prefix_end,
+)
+from tdopf.cluster.runtime.clock_exchange import measure_timestamp
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
 
 MAX_RECORD_BYTES = 4 << 20  # Half of etcd's largest request, which leaves space to revoke every token.
+_BUCKET_COUNT = 1024  # etcd accepts 4,096 operations in a transaction.
+_RECORD_READ = Get(keys.NAMED_TOKEN_ROOT, get_prefix_end(keys.NAMED_TOKEN_ROOT))
 
 
 class NamedToken(Struct, frozen=True, array_like=True):
@@ -50,9 +65,21 @@ class NamedTokens(Struct, frozen=True):
     tokens: dict[str, NamedToken] = {}  # By digest. The tokens themselves are stored nowhere.
     revoked_digests: frozenset[str] = frozenset()
     revoked_names: frozenset[str] = frozenset()  # So that a revocation can be repeated.
+    # By digest: the senders of restored contributions, which are neither valid nor known to be revoked.
+    omitted_tokens: dict[str, NamedToken] = {}
 
     def has_digest(self, digest: str) -> bool:
         return digest in self.tokens or digest in self.revoked_digests
+
+    @property
+    def unrevoked_tokens(self) -> dict[str, NamedToken]:
+        return self.omitted_tokens | self.tokens
+
+
+class StoredNamedTokens(NamedTuple):
+    record: NamedTokens
+    parts: dict[str, NamedTokens]  # By key.
+    mod_revision: int  # Of ``keys.NAMED_TOKEN_GENERATION``; 0 if it is absent.
 
 
 def add_tokens(record: NamedTokens, new_tokens: Mapping[str, NamedToken]) -> NamedTokens:
@@ -74,17 +101,20 @@ def add_tokens(record: NamedTokens, new_tokens: Mapping[str, NamedToken]) -> Nam
 
 
 def revoke_names(record: NamedTokens, names: Collection[str]) -> NamedTokens:
-    digests = {token.name: digest for digest, token in record.tokens.items()}
-    if unknown := sorted(set(names) - digests.keys() - record.revoked_names):
+    requested, tokens = set(names), record.unrevoked_tokens
+    if unknown := sorted(requested - {token.name for token in tokens.values()} - record.revoked_names):
         raise NotFoundError(f"nothing was revoked, because no token is named {unknown[0]!r}")
-    return revoke_digests(record, {digests[name] for name in names if name in digests})
+    return revoke_digests(record, {digest for digest, token in tokens.items() if token.name in requested})
 
 
 def revoke_digests(record: NamedTokens, digests: Collection[str]) -> NamedTokens:
     revoked = record.revoked_digests.union(digests)
-    names = record.revoked_names.union(token.name for digest, token in record.tokens.items() if digest in revoked)
-    tokens = {digest: token for digest, token in record.tokens.items() if digest not in revoked}
-    return NamedTokens(record.generation, tokens, revoked, names)
+    names = {token.name for digest, token in record.unrevoked_tokens.items() if digest in revoked}
+    tokens, omitted_tokens = (
+        {digest: token for digest, token in each.items() if digest not in revoked}
+        for each in (record.tokens, record.omitted_tokens)
+    )
+    return NamedTokens(record.generation, tokens, revoked, record.revoked_names | names, omitted_tokens)
 
 
 def restore_tokens(record: NamedTokens, saved: NamedTokens, *, keeps_tokens: bool) -> NamedTokens:
@@ -95,37 +125,78 @@ def restore_tokens(record: NamedTokens, saved: NamedTokens, *, keeps_tokens: boo
     return add_tokens(record, {key: each for key, each in absent.items() if keeps_tokens and each.name not in names})
 
 
+def record_omitted_tokens(record: NamedTokens, senders: Mapping[str, NamedToken]) -> NamedTokens:
+    """Record those ``senders`` of restored contributions that ``record`` neither has nor has revoked."""
+    absent = {digest: token for digest, token in senders.items() if not record.has_digest(digest)}
+    return replace(record, omitted_tokens=record.omitted_tokens | absent)
+
+
 def encode_generation(generation: int) -> bytes:
     """Return the value of ``keys.NAMED_TOKEN_GENERATION``, which is absent for generation 0."""
     return b"%d" % generation if generation else b""
 
 
-async def read_named_tokens(etcd: EtcdClient) -> tuple[NamedTokens, int]:
-    """Return the record, and the revision for ``write_named_tokens``."""
-    items, generations = (await etcd.transact([], [Get(keys.NAMED_TOKENS), Get(keys.NAMED_TOKEN_GENERATION)])).reads
-    record = decode_token_record(items[0], NamedTokens) if items else NamedTokens()
-    return record, generations[0].mod_revision if generations else 0
+async def read_named_tokens(etcd: EtcdClient) -> StoredNamedTokens:
+    return _decode_parts((await etcd.transact([], [_RECORD_READ])).reads[0])
+
+
+def _decode_parts(items: Iterable[KeyValue]) -> StoredNamedTokens:
+    items_by_key = {item.key: item for item in items}
+    generation_item = items_by_key.pop(keys.NAMED_TOKEN_GENERATION, None)
+    parts = {key: decode_token_record(item, NamedTokens) for key, item in items_by_key.items()}
+    record = NamedTokens(
+        parts[keys.NAMED_TOKENS].generation if keys.NAMED_TOKENS in parts else 0,
+        {digest: token for part in parts.values() for digest, token in part.tokens.items()},
+        frozenset(digest for part in parts.values() for digest in part.revoked_digests),
+        frozenset(name for part in parts.values() for name in part.revoked_names),
+        {digest: token for part in parts.values() for digest, token in part.omitted_tokens.items()},
+    )
+    return StoredNamedTokens(record, parts, generation_item.mod_revision if generation_item else 0)
+
+
+def _split_record(record: NamedTokens) -> dict[str, NamedTokens]:
+    def group_by_bucket(texts: Iterable[str]) -> defaultdict[int, list[str]]:
+        groups = defaultdict[int, list[str]](list)
+        for text in texts:
+            groups[zlib.crc32(text.encode()) % _BUCKET_COUNT].append(text)
+        return groups
+
+    fields = record.tokens, record.revoked_digests, record.revoked_names, record.omitted_tokens
+    valid, revoked, names, omitted = map(group_by_bucket, fields)
+    return {keys.NAMED_TOKENS: NamedTokens(record.generation)} | {
+        f"{keys.NAMED_TOKEN_BUCKETS}{index:04d}": NamedTokens(
+            tokens={digest: record.tokens[digest] for digest in valid[index]},
+            revoked_digests=frozenset(revoked[index]),
+            revoked_names=frozenset(names[index]),
+            omitted_tokens={digest: record.omitted_tokens[digest] for digest in omitted[index]},
+        )
+        for index in {*valid, *revoked, *names, *omitted}
+    }
 
 
 async def read_current_named_tokens(context: ClusterContext) -> NamedTokens:
     """Return the record; without its tokens, if the storage nodes show that etcd has lost a later generation."""
     counter = await _read_counter(context)
-    record, _ = await read_named_tokens(context.etcd)
-    return record if record.generation >= counter else revoke_digests(record, record.tokens)
+    record = (await read_named_tokens(context.etcd)).record
+    return record if record.generation >= counter else revoke_digests(record, record.unrevoked_tokens)
 
 
-async def write_named_tokens(etcd: EtcdClient, record: NamedTokens, mod_revision: int) -> bool:
-    generation = Put(keys.NAMED_TOKEN_GENERATION, encode_generation(record.generation))
-    writes = [create_record_put(keys.NAMED_TOKENS, record), generation]
-    return (await etcd.transact([Compare.mod_revision(generation.key, mod_revision)], writes)).succeeded
+async def write_named_tokens(context: ClusterContext, record: NamedTokens, stored: StoredNamedTokens) -> bool:
+    """Replace ``stored`` with ``record`` if it is still current. A host of directory version 5 reads no bucket."""
+    parts = _split_record(record) if context.directory.have_hosts_reached(6) else {keys.NAMED_TOKENS: record}
+    writes: list[Operation] = [Put(keys.NAMED_TOKEN_GENERATION, encode_generation(record.generation))]
+    writes += [create_record_put(key, part) for key, part in parts.items() if part != stored.parts.get(key)]
+    writes += map(Delete, stored.parts.keys() - parts.keys())
+    condition = Compare.mod_revision(keys.NAMED_TOKEN_GENERATION, stored.mod_revision)
+    return (await context.etcd.transact([condition], writes)).succeeded
 
 
 async def read_replica_named_tokens(context: ClusterContext) -> list[NamedTokens]:
     """Return the record of each reachable etcd member that has an intact one. This needs no quorum."""
     records = []
-    for items in await read_replica_items(context, Get(keys.NAMED_TOKENS)):
+    for items in await read_replica_items(context, _RECORD_READ):
         with suppress(EtcdUnavailableError):
-            records += [decode_token_record(item, NamedTokens) for item in items]
+            records.append(_decode_parts(items).record)
     return records
 
 
@@ -137,21 +208,21 @@ async def recover_named_tokens(
     A loss is possible if the generation is below ``min_generation`` or a storage node's counter. Even an empty
     record is then written, so that it outranks what a surviving gateway remembers.
     """
-    now = await measure_generation_time(context)
+    now = await measure_timestamp(context)
     counter = await _read_counter(context)
     has_revoked, written = False, None
     while True:
-        current, mod_revision = await read_named_tokens(context.etcd)
-        if current == written:
+        stored = await read_named_tokens(context.etcd)
+        if (current := stored.record) == written:
             break
         is_outdated = current.generation < max(min_generation, counter)
-        updated = revoke_digests(current, current.tokens) if is_outdated else current
+        updated = revoke_digests(current, current.unrevoked_tokens) if is_outdated else current
         updated = transition(updated) if transition else updated
         if updated == current and not is_outdated:
             return has_revoked
         has_revoked |= is_outdated and (bool(current.tokens) or current.generation < counter)
         written = replace(updated, generation=compute_next_generation(current.generation, now, counter))
-        await write_named_tokens(context.etcd, written, mod_revision)
+        await write_named_tokens(context, written, stored)
     with suppress(StorageUnavailableError):  # The gateways retry this.
         await advance_counter(context.blobs, format_token_counter(NAMED_SCOPE), current.generation)
     return has_revoked

@@ -9,6 +9,8 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.security_status import SecurityStatus
 
+MAX_LISTED_FEEDERS = 10
+
 
 def compute_sequence_time(forecast_time: datetime, revision: int) -> datetime:
     """Return the one value that orders forecasts and their revisions in keys, grid records and high-water marks."""
@@ -95,7 +97,6 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     reserve_shortfall_mw: float = 0.0
     security: SecurityStatus | None = None
     shedding_description: str | None = None  # What is shed, where and why.
-    emergency_feeders: tuple[str, ...] = ()  # Of a published forecast. An older host may drop it.
     submitted_by: str | None = None  # The name of the token. An older host may drop it.
     look_ahead_minutes: float = 0.0
     has_plan_fallback: bool = False  # It has advisory intervals, but was solved without a plan.
@@ -151,7 +152,13 @@ class Publication(Struct, frozen=True):
     case: CaseRecord
     solve_id: int  # CaseTag.solve_id of the published attempt; it labels the feeders' warm starts on the workers.
     warm_state: BlobRef  # The master's warm start; garbage after the next publication.
-    new_emergency_feeders: tuple[str, ...] = ()  # Those of ``case`` that were none in the previous publication.
+    # The first of the emergency feeders that were none in the previous publication. Directory version 5 stored all.
+    new_emergency_feeders: tuple[str, ...] = ()
+    unlisted_emergency_feeder_count: int = 0
+
+    @property
+    def new_emergency_feeder_count(self) -> int:
+        return len(self.new_emergency_feeders) + self.unlisted_emergency_feeder_count
 
 
 class GridPolicy(Struct, frozen=True):

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import math
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from typing import TypeVar
@@ -14,13 +13,13 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_prefix
 from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.evidence import advance_counter, format_token_counter, read_min_token_generations
-from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens, is_generated_token
+from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Get, KeyValue, get_prefix_end
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
-from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
+from tdopf.cluster.runtime.clock_exchange import measure_timestamp
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
 from tdopf.filesystem.durability import write_durably
@@ -58,10 +57,28 @@ def compute_next_generation(generation: int, now: float, counter: int = 0) -> in
     return int(max(generation + 1, counter + 1, 1000 * now))
 
 
-async def measure_generation_time(context: ClusterContext) -> float:
-    """Return the cluster's time for ``compute_next_generation``. In a command, ``CLUSTER_CLOCK`` is the local clock."""
-    bounds, _ = await measure_time_bounds(context)
-    return bounds.earliest if math.isfinite(bounds.earliest) else CLUSTER_CLOCK.get_time()
+def select_newer_rotation(known: TokenRotation, received: TokenRotation, *, is_from_etcd: bool) -> TokenRotation:
+    """Return the rotation to follow, with the other one's digests retired.
+
+    Generations come from clocks, so after a rebuild an earlier rotation can have the higher one. A rotation is
+    therefore not followed if the other has retired its token. ``is_from_etcd`` means a linearizable read, which only a
+    rotation that etcd has lost can outrank.
+    """
+    if known.generation > received.generation:
+        is_known_newer = not (is_from_etcd and _has_replaced_token(received, known))
+    else:
+        is_descendant = compute_token_digest(known.token) in received.known_digests
+        is_known_newer = not is_from_etcd and not is_descendant and _has_replaced_token(known, received)
+    newer, older = (known, received) if is_known_newer else (received, known)
+    # A gateway of directory version 3 drops the retired digests when it writes a record.
+    return retire_digests(newer, older.known_digests)
+
+
+def _has_replaced_token(rotation: TokenRotation, other: TokenRotation) -> bool:
+    """Return whether ``rotation`` has retired the token of ``other``, and ``other`` is not its later reinstatement."""
+    digest = compute_token_digest(other.token)
+    is_reinstated = digest in other.retired_digests and compute_token_digest(rotation.token) in other.known_digests
+    return other.token != rotation.token and digest in rotation.known_digests and not is_reinstated
 
 
 def decode_token_record(item: KeyValue, record_type: type[T]) -> T:
@@ -113,13 +130,13 @@ def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation
 
 
 def _is_damaged_token(token: str, rotation: TokenRotation) -> bool:
-    """Return whether ``token`` differs in one bit from a generated token that ``rotation`` knows."""
+    """Return whether ``token`` differs in one bit from a token that ``rotation`` knows."""
     variants = (
         token[:index] + chr(ord(character) ^ (1 << bit)) + token[index + 1 :]
         for index, character in enumerate(token)
         for bit in range(7)
     )
-    return not rotation.known_digests.isdisjoint(map(compute_token_digest, filter(is_generated_token, variants)))
+    return not rotation.known_digests.isdisjoint(map(compute_token_digest, variants))
 
 
 def retire_digests(rotation: TokenRotation, digests: Iterable[str]) -> TokenRotation:
@@ -144,7 +161,9 @@ def rotate_token(
     expiry_times = {digest: min(time, now + overlap_seconds) for digest, time in earlier.items()}
     unexpired = {digest: time for digest, time in expiry_times.items() if time > now}
     generation = compute_next_generation(current.generation, CLUSTER_CLOCK.get_time(), counter)
-    return TokenRotation(generation, current.file_token_digest, token, unexpired, current.known_digests)
+    # A record lists its own token as retired only if it has reinstated it.
+    retired = current.retired_digests.union(current.expiry_times) if token == current.token else current.known_digests
+    return TokenRotation(generation, current.file_token_digest, token, unexpired, retired)
 
 
 async def read_replica_items(context: ClusterContext, read: Get) -> list[list[KeyValue]]:
@@ -204,7 +223,7 @@ async def apply_revocations(
     second revocation. All tokens of ``replaced_scopes`` end at once. No overlap outlasts its time in ``revocations``.
     """
     new_tokens = asdict(generate_tokens())
-    now = await measure_generation_time(context)
+    now = await measure_timestamp(context)
     counters = await read_min_token_generations(context.blobs, QUERY_TIMEOUT_SECONDS) or {}
     while True:
         items = await read_checked_prefix(context.etcd, keys.TOKENS)

@@ -16,7 +16,14 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, NoResultError
 from tdopf.cluster.catalog.marks import Mark, compute_mark
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication, SequenceRange
+from tdopf.cluster.catalog.records import (
+    MAX_LISTED_FEEDERS,
+    CaseRecord,
+    GridRecord,
+    ModelVersion,
+    Publication,
+    SequenceRange,
+)
 from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.clock_history import count_gap_seconds, merge_gaps
 from tdopf.cluster.storage.digest import BlobRef
@@ -51,7 +58,7 @@ def mark_restored(grid: GridRecord, incarnation: int) -> GridRecord:
     """Return an earlier state of a grid under a new ID. Its ``latest`` is stale until a newer forecast is published."""
     times = (grid.newest_accepted_time, grid.latest.case.sequence_time if grid.latest else None)
     # A solve ID labels the warm starts that workers hold under the earlier ID.
-    latest = replace(grid.latest, solve_id=COLD_START) if grid.latest else None
+    latest = replace(_limit_feeder_names(grid.latest), solve_id=COLD_START) if grid.latest else None
     restored_until = max(filter(None, times), default=Mark().sequence_time)
     return replace(grid, incarnation=incarnation, latest=latest, restored_until=restored_until)
 
@@ -132,10 +139,13 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication) -
     if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
         raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
     withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
-    known_names = set(grid.latest.case.emergency_feeders if grid.latest else ())
-    new_names = tuple(name for name in case.emergency_feeders if name not in known_names)
-    publication = replace(publication, new_emergency_feeders=new_names)
-    return write_cases(replace(grid, latest=publication, withdrawn_times=withdrawn_times), [case])
+    return write_cases(replace(grid, latest=_limit_feeder_names(publication), withdrawn_times=withdrawn_times), [case])
+
+
+def _limit_feeder_names(publication: Publication) -> Publication:
+    names = publication.new_emergency_feeders[:MAX_LISTED_FEEDERS]
+    unlisted_count = publication.new_emergency_feeder_count - len(names)
+    return replace(publication, new_emergency_feeders=names, unlisted_emergency_feeder_count=unlisted_count)
 
 
 def select_case_to_screen(grid: GridRecord) -> CaseRecord | None:

@@ -2,7 +2,6 @@
 
 import logging
 import os
-import re
 import secrets
 import ssl
 import time
@@ -38,10 +37,6 @@ class Tokens(msgspec.Struct, frozen=True):
 
 def generate_tokens() -> Tokens:
     return Tokens(*(f"{scope}-{secrets.token_hex(24)}" for scope in Tokens.__struct_fields__))
-
-
-def is_generated_token(token: str) -> bool:
-    return re.fullmatch(r"[a-z]+-[0-9a-f]{48}", token) is not None
 
 
 class ClusterDirectory:

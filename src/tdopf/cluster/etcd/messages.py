@@ -4,12 +4,14 @@ The gateway writes bytes in base64 and 64-bit integers as strings, and omits fie
 """
 
 from base64 import b64decode, b64encode
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Self
 
 Json = dict[str, Any]
 Relation = Literal["EQUAL", "NOT_EQUAL", "LESS", "GREATER"]
+
+_MAX_BATCH_PUT_COUNT, _MAX_BATCH_BYTES = 500, 1 << 20
 
 
 class EtcdError(Exception):
@@ -122,6 +124,19 @@ class Delete:
 
 
 Operation = Get | Put | Delete
+
+
+def batch_puts(groups: Iterable[Sequence[Put]]) -> list[list[Put]]:
+    """Return the puts in order, in batches far below etcd's limits of a request. No batch divides one of ``groups``."""
+    batches, byte_count = list[list[Put]](), 0
+    for puts in groups:
+        size = sum(len(put.key.encode()) + len(put.value) for put in puts)
+        if not batches or len(batches[-1]) + len(puts) > _MAX_BATCH_PUT_COUNT or byte_count + size > _MAX_BATCH_BYTES:
+            batches.append([])
+            byte_count = 0
+        batches[-1] += puts
+        byte_count += size
+    return batches
 
 
 @dataclass(frozen=True, slots=True)

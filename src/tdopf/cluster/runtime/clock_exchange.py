@@ -144,12 +144,25 @@ async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple
 
     ``earliest`` has passed when this call returns, and ``latest`` had not passed when it began.
     """
-    hosts = context.config.hosts
-    calls = [context.rpc.call(host.address, READ_CLOCKS, None, timeout=_TIMEOUT_SECONDS) for host in hosts]
-    replies = await asyncio.gather(*calls, return_exceptions=True)
-    readings = [reply for reply in replies if isinstance(reply, ClockReading)]
-    bounds = compute_bounds([TimeRange(each.wall_time, each.wall_time) for each in readings], len(hosts))
+    readings = await _read_host_clocks(context)
+    bounds = compute_bounds([TimeRange(each.wall_time, each.wall_time) for each in readings], len(context.config.hosts))
     return bounds, tuple(gap for reading in readings for gap in reading.gaps)
+
+
+async def measure_timestamp(context: ClusterContext) -> float:
+    """Return the time for a command's record that must sort after every earlier one. A bound may be unknown; this not.
+
+    It is the time that a majority of all hosts has reached. Without such a majority it is the latest answering clock,
+    this machine's included.
+    """
+    times = [reading.wall_time for reading in await _read_host_clocks(context)]
+    bounds = compute_bounds([TimeRange(each, each) for each in times], len(context.config.hosts))
+    return max([*times, CLUSTER_CLOCK.get_time()]) if bounds == UNBOUNDED_RANGE else bounds.earliest
+
+
+async def _read_host_clocks(context: ClusterContext) -> list[ClockReading]:
+    addresses = [host.address for host in context.config.hosts]
+    return list((await context.rpc.gather_replies(addresses, READ_CLOCKS, None, _TIMEOUT_SECONDS)).values())
 
 
 async def fetch_single_clock_history(context: ClusterContext) -> ClockHistory | None:

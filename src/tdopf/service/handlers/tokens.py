@@ -1,7 +1,9 @@
 """Rotation of the cluster's own tokens, named tokens, and the log of changes."""
 
 from collections import Counter
+from collections.abc import Sequence
 from datetime import UTC, datetime
+from itertools import accumulate
 from typing import Annotated
 
 from aiohttp import web
@@ -30,6 +32,7 @@ from tdopf.service.state import Gateway
 ROUTES = RouteTable("Tokens")
 
 _MAX_PROBLEM_COUNT = 50
+_MAX_LOGGED_NAME_BYTES = 64 << 10
 
 _ChangeId = Annotated[str, Meta(pattern=r"^[0-9a-f-]{1,64}$", description="The last change_id of the previous page.")]
 
@@ -93,7 +96,7 @@ async def get_named_tokens_etag(gateway: Gateway) -> web.Response:
     status=204,
     other_statuses=(409, 413, 422),
     max_body_bytes=MAX_RECORD_BYTES,
-    describe_body=lambda body: " ".join(token.name for token in body.tokens),
+    describe_body=lambda body: _join_names([token.name for token in body.tokens]),
 )
 async def create_tokens(gateway: Gateway, body: TokenCreation) -> None:
     """Create all of these named tokens, or none.
@@ -122,7 +125,7 @@ async def create_tokens(gateway: Gateway, body: TokenCreation) -> None:
     status=204,
     other_statuses=(404, 409, 422, 428),
     max_body_bytes=MAX_RECORD_BYTES,
-    describe_body=lambda body: " ".join(body.names),
+    describe_body=lambda body: _join_names(body.names),
 )
 async def revoke_tokens(gateway: Gateway, request: web.Request, body: TokenRevocation) -> None:
     """Revoke named tokens on every gateway.
@@ -151,6 +154,13 @@ async def list_changes(gateway: Gateway, before: _ChangeId | None = None, limit:
         )
         for each in await read_changes(gateway.context.etcd, before, limit)
     ]
+
+
+def _join_names(names: Sequence[str]) -> str:
+    """Return the details of a change, which are one etcd record."""
+    sizes = accumulate(len(name.encode()) + 1 for name in names)
+    count = sum(size <= _MAX_LOGGED_NAME_BYTES for size in sizes)
+    return " ".join(names[:count]) + (f" (and {len(names) - count} more)" if count < len(names) else "")
 
 
 async def _list_problems(gateway: Gateway, tokens: tuple[NewToken, ...]) -> list[str]:

@@ -70,7 +70,11 @@ class ForecastOwner:
         await put_progress(self.services.etcd, self.leadership, progress)
 
     async def end_case(
-        self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
+        self,
+        end_case: Callable[[CaseRecord], CaseRecord],
+        solve_id: int = 0,
+        warm_state: BlobRef | None = None,
+        new_emergency_feeders: tuple[str, ...] = (),
     ) -> None:
         """A case that fails with contributions stays pending instead, with fewer of them."""
         if self._start:
@@ -87,7 +91,8 @@ class ForecastOwner:
             # The commit of an exclusion may have arrived after its timeout, and so after this attempt read the table.
             case = end_case(MergedTable.from_case(self.case).apply_to_case(case))
             if warm_state:
-                return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state))
+                publication = Publication(case, solve_id, warm_state, new_emergency_feeders)
+                return transitions.publish_case(grid, case, publication)
             return transitions.write_cases(grid, [case])
 
         await self.services.catalog.store.update_grid(self.grid.id, apply_ending, self.leadership)

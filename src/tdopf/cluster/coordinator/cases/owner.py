@@ -29,6 +29,10 @@ class CaseOwner(Protocol):
     async def report_progress(self, progress: Progress) -> None: ...
 
     async def end_case(
-        self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
+        self,
+        end_case: Callable[[CaseRecord], CaseRecord],
+        solve_id: int = 0,
+        warm_state: BlobRef | None = None,
+        new_emergency_feeders: tuple[str, ...] = (),
     ) -> None:
         """Commit the final record that ``end_case`` returns. With a ``warm_state``, it becomes ``latest``."""

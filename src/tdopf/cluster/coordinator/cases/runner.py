@@ -8,6 +8,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import transitions
+from tdopf.cluster.catalog.emergency_feeders import list_new_emergency_feeders
 from tdopf.cluster.catalog.errors import (
     CaseEndedError,
     GridDeletedError,
@@ -180,11 +181,13 @@ class CaseRunner:
         manifest = ResultManifest(
             result.assembled.summary, result.files, tuple(self._progress.iterations), phase_seconds, result.counters
         )
-        manifest_ref, planned_state_ref = await asyncio.gather(
+        emergency_feeders = manifest.summary["emergency_feeders"] if result.warm_state_ref else ()
+        manifest_ref, planned_state_ref, new_emergency_feeders = await asyncio.gather(
             self._services.blobs.put(json.encode(manifest)),
             executor.store_warm_state(
                 replace(result.warm_state, plan=plan_state) if plan_state and result.warm_state else None
             ),
+            list_new_emergency_feeders(self._services.blobs, emergency_feeders, self._grid.latest),
         )
         warm_state = planned_state_ref or result.warm_state_ref
 
@@ -207,9 +210,8 @@ class CaseRunner:
                 look_ahead_minutes=manifest.summary["look_ahead_minutes"],
                 has_plan_fallback=any(text.startswith(FALLBACK_WARNING) for text in manifest.summary["warnings"]),
                 shedding_description=get_shedding_description(manifest.summary),
-                emergency_feeders=tuple(manifest.summary["emergency_feeders"]) if warm_state else (),
             )
 
-        await self._owner.end_case(mark_published, result.solve_id, warm_state)
+        await self._owner.end_case(mark_published, result.solve_id, warm_state, tuple(new_emergency_feeders))
         details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
         logger.info("case published", extra=details | manifest.counters)

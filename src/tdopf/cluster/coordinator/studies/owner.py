@@ -79,6 +79,10 @@ class StudyOwner:
             await put_study_progress(self.services.etcd, self.claim, progress)
 
     async def end_case(
-        self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
+        self,
+        end_case: Callable[[CaseRecord], CaseRecord],
+        solve_id: int = 0,
+        warm_state: BlobRef | None = None,
+        new_emergency_feeders: tuple[str, ...] = (),
     ) -> None:
         await self.services.catalog.studies.end_study(self.grid.id, self.case.case_id, end_case, self.claim)

@@ -1,0 +1,65 @@
+"""What a restoration does with the named tokens, their contributions, and a time that no majority confirms."""
+
+import time
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+
+from tdopf.api.errors import AccessDeniedError
+from tdopf.client import Client
+from tdopf.cluster.catalog.named_tokens import read_named_tokens, recover_named_tokens
+from tdopf.cluster.catalog.tokens import apply_revocations, read_replica_rotations
+from tdopf.cluster.runtime import clock_exchange
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
+from testbed.service import format_interval, publish_forecast, run_tdopf, write_grid
+from tests.cluster.backup.test_backup_outages import create_grid
+from tests.cluster.backup.test_damaged_backup import back_up, delete_and_restore
+from tests.service.test_contributions import FEEDERS, encode_rows, list_statuses
+
+
+def test_restored_rows_are_merged_and_an_omitted_token_does_not_return_after_a_later_backup(tmp_path):
+    run_command = partial(run_tdopf, "cluster")
+    with start_cluster(tmp_path / "source") as source, Client(source.urls, source.tokens.admin, timeout=60) as client:
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        tokens = [client.create_token(name, ["read", "contribute"], grids=["main"], feeders=[name]) for name in FEEDERS]
+        for feeder, token in zip(FEEDERS, tokens, strict=True):
+            with Client(source.urls, token, timeout=60) as operator:
+                for index in (0, 1):
+                    operator.contribute_rows("main", encode_rows(feeder, 0.5), format_interval(index))
+        run_command("backup", tmp_path / "backup", "--data-dir", source.path)
+    with start_cluster(tmp_path / "target") as target, Client(target.urls, target.tokens.admin, timeout=60) as client:
+        run_command("restore", tmp_path / "backup", "--data-dir", target.path)
+        client.create_token(FEEDERS[0], ["contribute"], grids=["main"], feeders=[FEEDERS[0]])
+        publish_forecast(client, "main", 0)
+        assert list_statuses(client, "main", "latest") == [(feeder, "merged") for feeder in FEEDERS]
+        client.revoke_tokens(FEEDERS[0])
+        publish_forecast(client, "main", 1)
+        assert dict(list_statuses(client, "main", "latest")) == {FEEDERS[0]: "excluded", FEEDERS[1]: "merged"}
+
+        run_command("backup", tmp_path / "backup", "--data-dir", target.path)
+        client.delete_grid("main")
+        options = ("--snapshot", 1, "--keep-tokens", "--json", "--data-dir", target.path)
+        assert run_command("restore", tmp_path / "backup", *options)["omitted_token_count"] == 1
+        for token in tokens:
+            with Client(target.urls, token) as operator, pytest.raises(AccessDeniedError, match="not valid"):
+                operator.list_contributions("main", format_interval(1))
+
+
+def test_commands_date_their_records_without_a_majority_of_clocks(tmp_path):
+    async def check_records(context):
+        grid, start_time = await create_grid(context), time.time()
+        await back_up(grid, tmp_path / "backup")
+        with patch.object(clock_exchange, "compute_bounds", return_value=clock_exchange.UNBOUNDED_RANGE):
+            await apply_revocations(context, {}, ["admin"])
+            await recover_named_tokens(context, 1)
+            await delete_and_restore(grid, tmp_path / "backup")
+        generations = [
+            rotations["admin"].generation for rotations in await read_replica_rotations(context) if rotations
+        ]
+        assert max(generations) >= int(1000 * start_time)
+        assert (await read_named_tokens(context.etcd)).record.generation >= int(1000 * start_time)
+        assert start_time <= (await grid.catalog.get_grid(grid.name)).created_at <= time.time()
+
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        cluster.run(check_records)
