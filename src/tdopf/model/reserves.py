@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+from scipy import sparse
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.capability import compute_active_power_range
@@ -23,6 +24,13 @@ def record_reserve_capacity(network: TransmissionNetwork) -> TransmissionNetwork
     return replace(network, reserves=replace(network.reserves, capacity_mw=get_reserve_capacity(network)))
 
 
+def compute_zone_maxima(reserves: Reserves, zone_values: FloatArray) -> FloatArray:
+    """Return for each generator the largest of the nonnegative ``zone_values`` of its zones, or 0 without a zone."""
+    (zone, generator), maxima = sparse.coo_array(reserves.is_member).coords, np.zeros(len(reserves.max_mw))
+    np.maximum.at(maxima, generator, zone_values[zone])
+    return maxima
+
+
 def compute_shortfalls(reserves: Reserves, reserve_mw: FloatArray, tolerance_mw: float) -> FloatArray:
     """Return the MW by which the awards ``reserve_mw`` miss each zone's requirement, or 0 within ``tolerance_mw``."""
     shortfall_mw = reserves.requirement_mw - reserves.is_member @ reserve_mw
@@ -35,4 +43,4 @@ def trim_free_awards(reserves: Reserves, reserve_mw: FloatArray) -> FloatArray:
     free_mw = reserves.is_member @ (reserve_mw * is_free)
     needed_mw = reserves.requirement_mw - reserves.is_member @ (reserve_mw * ~is_free)
     ratio = np.divide(needed_mw, free_mw, out=np.zeros(len(free_mw)), where=free_mw > 0).clip(0, 1)
-    return np.where(is_free, reserve_mw * (reserves.is_member * ratio[:, None]).max(axis=0), reserve_mw)
+    return np.where(is_free, reserve_mw * compute_zone_maxima(reserves, ratio), reserve_mw)

@@ -5,7 +5,7 @@ from dataclasses import fields, replace
 from typing import Any, TypeVar
 
 import numpy as np
-from scipy.linalg import block_diag
+from scipy import sparse
 
 from tdopf.model.arrays import IntegerArray
 from tdopf.model.control_costs import ControlCosts
@@ -144,13 +144,14 @@ def create_zero_costs(count: int) -> CostCurves:
 
 
 def _join_reserves(tables: Sequence[Reserves]) -> Reserves | None:
+    """``is_member`` becomes a sparse array, since a dense one would be quadratic in the number of ``tables``."""
     if not tables:
         return None
     return _join_tables(
         tables,
         {},
         names=tuple(name for each in tables for name in each.names),
-        is_member=block_diag(*(each.is_member for each in tables)),
+        is_member=sparse.block_diag([sparse.coo_array(each.is_member) for each in tables], "csr"),
     )
 
 

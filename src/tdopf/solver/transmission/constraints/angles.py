@@ -5,7 +5,7 @@ from typing import Self
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.transmission import Branches, TransmissionNetwork
 from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.linalg.tasks import compile_tasks, select_range
@@ -17,6 +17,7 @@ from tdopf.solver.transmission.constraints.family import (
     SoftFamily,
     Violation,
     describe_branch,
+    find_equality_rows,
 )
 from tdopf.solver.transmission.equations import sum_by_index
 from tdopf.solver.transmission.formulation import UnsignedArray, interleave_columns
@@ -51,6 +52,9 @@ class AngleLimits(SoftFamily):
 
     def fill_regularization(self, largest: float, result: FloatArray) -> None:
         result[:] = 1 / CURVATURE_MAX
+
+    def list_equality_rows(self) -> IntegerArray:
+        return find_equality_rows(self.terminal >> 1, self.limit)
 
     def mark_near_rows(self, state: NetworkState, loading: float, flow_change_pu: float, is_near: BoolArray) -> None:
         arguments = (self.terminal, state.model.terminal_bus, self.limit, state.x, loading, is_near)

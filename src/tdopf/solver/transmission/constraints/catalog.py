@@ -50,6 +50,9 @@ class Constraints:
     def mark_soft_rows(self) -> BoolArray:
         return np.repeat([isinstance(each, SoftFamily) for each in self.families], list(map(len, self.families)))
 
+    def list_equality_rows(self) -> IntegerArray:
+        return np.concatenate([rows.start + family.list_equality_rows() for family, rows in self])
+
     def compute_keys(self) -> IntegerArray:
         """Return an identifier of each row that does not depend on which other rows exist."""
         keys = [each.compute_keys().astype(np.int64) + (each.key_block << KEY_BITS) for each in self.families]

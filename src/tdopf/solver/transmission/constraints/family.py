@@ -18,6 +18,7 @@ from tdopf.solver.transmission.condensation import GeneratorFactors, Responses
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 KEY_BITS = 46  # A family's keys are below ``2 ** KEY_BITS``, unless the next key blocks are also its own.
+_EQUALITY_WIDTH_PU = 1e-5  # Two opposite limits that are closer than this are an equality.
 
 
 class NetworkState(NamedTuple):
@@ -173,6 +174,10 @@ class ConstraintFamily(ABC):
     def fill_regularization(self, largest: float, result: FloatArray) -> None:
         """Fill the zeros of ``result`` with the coefficient of dz that keeps each linearized row well conditioned."""
 
+    def list_equality_rows(self) -> IntegerArray:
+        """Return the rows of ``find_equality_rows``, if the family has pairs of opposite limits."""
+        return np.empty(0, np.int64)
+
     def compute_row_ranges(self, model: Formulation) -> FloatArray:
         """Return the range of each row's value, at most 1. A new row's slack is at least a fixed part of it."""
         return np.ones(len(self))
@@ -212,3 +217,12 @@ def describe_branch(network: TransmissionNetwork, branch: int) -> str:
 def compute_side_keys(indices: IntegerArray | UnsignedArray, sign: FloatArray) -> IntegerArray:
     """Return the keys of lower limits, whose ``sign`` is positive, and of upper ones."""
     return 2 * indices.astype(np.int64) + (sign < 0)
+
+
+def find_equality_rows(element: IntegerArray | UnsignedArray, constant: FloatArray) -> IntegerArray:
+    """Return both rows, ``constant + f`` and ``constant - f``, of each ``element`` whose two limits almost coincide.
+
+    ``element`` is ascending. Such a pair has no interior, so ``MasterPoint.equality_rows`` gives it one.
+    """
+    first = np.flatnonzero((element[:-1] == element[1:]) & (constant[:-1] + constant[1:] < _EQUALITY_WIDTH_PU))
+    return np.append(first, first + 1)

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from typing import Self
 
 import numpy as np
+from scipy import sparse
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.transmission import Interfaces, TransmissionNetwork
@@ -16,6 +17,7 @@ from tdopf.solver.transmission.constraints.family import (
     SoftFamily,
     Violation,
     compute_side_keys,
+    find_equality_rows,
 )
 from tdopf.solver.transmission.constraints.priced import PricedVariables
 from tdopf.solver.transmission.constraints.terminal_sums import (
@@ -70,6 +72,9 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
         behind = compute_moved_power(state, self.terminal, -dx, rotation.conj())
         result[:] = self._sum_flows((ahead + behind) / 2 - state.terminal_power[self.terminal])
 
+    def list_equality_rows(self) -> IntegerArray:
+        return find_equality_rows(self.interface, -self.side * self.limit)
+
     def add_multipliers(
         self, network: TransmissionNetwork, state: NetworkState, z: FloatArray, multipliers: Multipliers
     ) -> None:
@@ -104,12 +109,14 @@ def build_interface_families(network: TransmissionNetwork, model: Formulation) -
         return []
     is_closed = network.branches.in_service[interfaces.branch_index]
     limits = np.column_stack([interfaces.flow_min_mw, interfaces.flow_max_mw]) / network.base_mva
-    # Equal limits keep an interior, and so does a limit of 0 on a flow that the network forces to 0.
+    # A limit of 0 on a flow that the network forces to 0 keeps an interior.
     limits += [-INTERIOR_WIDTH_PU / 2, INTERIOR_WIDTH_PU / 2]
     interface, column = np.nonzero(np.isfinite(limits))
     if not len(interface):
         return []
-    row, member = np.nonzero((interface[:, None] == interfaces.interface_index) & is_closed)
+    closed, shape = np.flatnonzero(is_closed), (len(limits), len(is_closed))
+    is_member = sparse.csr_array((is_closed[closed], (interfaces.interface_index[closed], closed)), shape)
+    row, member = is_member[interface].nonzero()
     side, terminal = 1.0 - 2.0 * column, 2 * interfaces.branch_index[member].astype(np.int64)
     element, vertex = np.unique(interface, return_inverse=True)
     price = interfaces.excess_price_per_mwh

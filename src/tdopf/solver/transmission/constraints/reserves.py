@@ -9,9 +9,10 @@ from dataclasses import dataclass, replace
 from typing import Self
 
 import numpy as np
+from scipy import sparse
 
 from tdopf.model.arrays import FloatArray, IntegerArray
-from tdopf.model.reserves import get_reserve_capacity, trim_free_awards
+from tdopf.model.reserves import compute_zone_maxima, get_reserve_capacity, trim_free_awards
 from tdopf.model.transmission import Reserves, TransmissionNetwork
 from tdopf.model.unit_ranges import list_unit_ranges
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
@@ -29,6 +30,7 @@ from tdopf.solver.transmission.generator_model import INTERIOR_WIDTH_PU
 # A bound that the rows imply is moved outward by this factor, since it would otherwise share their multipliers.
 _IMPLIED_BOUND_FACTOR = 1.2
 _BINDING_DISTANCE_PU = 1e-5  # As in the release check.
+_LARGEST_AWARD_PU = 1e4
 
 
 class ReserveAwards(PricedVariables):
@@ -126,7 +128,11 @@ def build_reserve_families(network: TransmissionNetwork, model: Formulation) -> 
         (unit.generator_index.astype(np.int64), unit.p_max_mw / base_mva)
         for unit in list_unit_ranges(replace(network.generators, p_max_mw=capacity * base_mva))
     ]
-    useful = np.fmin(capacity - lowest, (reserves.is_member * requirement[:, None]).max(axis=0))
+    # A zone's member with a negative offer gains from an award beyond the requirement.
+    is_paying = (reserves.cost_per_mwh < 0) & (compute_zone_maxima(reserves, np.ones(len(requirement))) > 0)
+    useful = np.fmin(
+        capacity - lowest, np.where(is_paying, _LARGEST_AWARD_PU, compute_zone_maxima(reserves, requirement))
+    )
     for members, limit in units:
         useful[members] = np.minimum(useful[members], limit - lowest[members].sum())
     weight, sustained = np.zeros((2, count))
@@ -141,7 +147,7 @@ def build_reserve_families(network: TransmissionNetwork, model: Formulation) -> 
     priced = zone[:0] if reserves.shortfall_price_per_mwh is None else zone
     price = np.full(len(priced), base_mva * (reserves.shortfall_price_per_mwh or 0.0))
     shortfalls = ReserveShortfalls(awards.variables.stop, priced, _IMPLIED_BOUND_FACTOR * requirement[priced], price)
-    row, award = np.nonzero(reserves.is_member[zone][:, element])
+    row, award = sparse.csr_array(reserves.is_member)[zone][:, element].nonzero()
     shortfall = np.arange(len(priced))
     entries = np.append(row, shortfall), np.append(awards.start + award, shortfalls.start + shortfall)
     pattern = BorderPattern(np.arange(len(zone)), *entries, shortfalls.start + shortfall, shortfall)

@@ -23,6 +23,7 @@ from tdopf.solver.transmission.constraints.family import (
     Multipliers,
     NetworkState,
     compute_side_keys,
+    find_equality_rows,
 )
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 from tdopf.solver.transmission.generator_model import Unit
@@ -64,6 +65,9 @@ class UnitRanges(ConstraintFamily):
         self, state: NetworkState, weight: FloatArray, curvature: FloatArray, factors: GeneratorFactors
     ) -> Elimination:
         return _Transfers(self, state.model, factors, weight)
+
+    def list_equality_rows(self) -> IntegerArray:
+        return find_equality_rows(self.unit, -self.sign * self.limit)
 
     def list_edges(self, model: Formulation) -> UnsignedArray:
         ends = model.generator_bus[self.pairs[:, 1:]]
