@@ -4,6 +4,7 @@
     python -m benchmarks.security reference 24_ieee_rts__api 39_epri
     python -m benchmarks.security timing 24_ieee_rts 57_ieee --count 3 --seed 1
     python -m benchmarks.security stressed --count 40 --seed 1
+    python -m benchmarks.security statuses --count 2000 --seed 1
 
 `intervals` solves a cold interval and then warm ones. The load falls by 0.5% per interval and then rises again, with 1%
 of noise per bus. Each result is screened again, as is the plain optimum.
@@ -17,11 +18,15 @@ from the result and its states after the outages. Its first solve, with the resu
 `stressed` draws small cases with random loads and ratings. It compares the dearest bus's price with the differences of
 cold solves, and up to 24 buses the cost and all prices with that SCOPF. At a kink, the one-sided differences differ.
 
+`statuses` draws networks with narrow reactive ranges and series capacitors. It compares each outage's status with an
+enumeration of the generators' modes.
+
 The limit after an outage is rating C, or 1.2 times rating A in a case whose median branch has no higher one.
 """
 
 import argparse
 import time
+from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
@@ -41,7 +46,9 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import MasterResult, SolveError
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission_only import solve_transmission
+from testbed.outage_statuses import Agreement, compare_statuses
 from testbed.public_data import PUBLIC_DATA_DIRECTORY
+from testbed.random_transmission import draw_network
 from testbed.security import NetworkScreening, evaluate_security, solve_reference, solve_secured
 
 LOAD_STEP, LOAD_NOISE = 0.005, 0.01
@@ -220,11 +227,21 @@ def print_accuracies(accuracies: Iterable[Accuracy]) -> None:
     )
 
 
+def print_agreements(agreements: Iterable[dict[str, Agreement]]) -> None:
+    counts = Counter[str]()
+    for index, each in enumerate(agreements):
+        counts.update(map(str, each.values()))
+        for outage, agreement in each.items():
+            if agreement in (Agreement.MISSED, Agreement.FALSE):
+                print(f"network {index}, {outage}: {agreement}", flush=True)
+    print(dict(counts))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("mode", choices=["intervals", "reference", "timing", "stressed"])
+    parser.add_argument("mode", choices=["intervals", "reference", "timing", "stressed", "statuses"])
     parser.add_argument("cases", nargs="*", help="rts_gmlc, or the name of a PGLib case such as 2000_goc")
-    parser.add_argument("--count", type=int, default=20, help="of intervals, of repeats or of stressed cases")
+    parser.add_argument("--count", type=int, default=20, help="of intervals, of repeats or of drawn cases")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--setting", choices=list(IPOPT_SETTINGS)[:-1], default="AMD", help="of Ipopt, in `timing`")
@@ -240,6 +257,10 @@ def main() -> None:
         if arguments.mode == "stressed":
             accuracies = executor.map(partial(measure_accuracy, arguments.seed), range(arguments.count))
             print_accuracies(filter(None, accuracies))
+            return
+        if arguments.mode == "statuses":
+            networks = (draw_network(arguments.seed, index) for index in range(arguments.count))
+            print_agreements(executor.map(compare_statuses, networks))
             return
         for line in executor.map(measures[arguments.mode], arguments.cases):
             print(line, flush=True)

@@ -14,7 +14,7 @@ from tdopf.formats.matpower.reader import read_matpower
 from tdopf.model.contingency import OperatingPoint, list_outage_indices
 from tdopf.model.screening import OutageStates, ScreeningQuery, merge_findings
 from tdopf.solver.contingency import findings as findings_module
-from tdopf.solver.contingency import lane_solver, lane_state, power_flow
+from tdopf.solver.contingency import lane_solver, lane_state, power_flow, voltage_controls
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission_only import solve_transmission
@@ -219,7 +219,7 @@ def test_modes_that_cycle_are_settled_one_at_a_time(monkeypatch):
     point = solve_public_point("118_ieee")
     expected_states = solve_states(point)[0]
     monkeypatch.setattr(lane_state, "LIMITED_SITE_CAPACITY", 4)
-    monkeypatch.setattr(power_flow, "_REPETITION_LIMIT", 0)  # The first step counts as a cycle.
+    monkeypatch.setattr(voltage_controls, "_REPETITION_LIMIT", 0)  # The first step counts as a cycle.
     states, _, counts = solve_states(point, iteration_limit=300)
     assert 0 < counts["fallbacks"] < len(states) == len(expected_states)
     assert max(abs(abs(states[outage]) - abs(state)).max() for outage, state in expected_states.items()) < 5e-4

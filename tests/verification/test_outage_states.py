@@ -189,3 +189,17 @@ mpc.dcline = [3 2 1 0 0 0 0 1 1 -10 10 -5 5 -5 5 0 0];
     point = solve_point(parse_matpower(case, "idle"))
     point.solution.dc_line_power[0, :2] = 3e-12
     assert_agreement(point)
+
+
+def test_short_circuit_at_a_bus_without_load_is_no_power_flow():
+    """Bus 2 is at 0 pu, so its balance of power holds, and the generator supplies the fault's reactive power."""
+    buses = ";".join(f"{number} {kind} 0 0 0 0 1 1 0 138 1 1.05 0.95" for number, kind in ((1, 3), (2, 1)))
+    network = parse_matpower(
+        f"mpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [{buses}];\nmpc.gen = [1 0 0 900 -900 1 100 1 100 -100];\n"
+        f"mpc.branch = [{'1 2 0 0.2 0 0 0 0 0 0 1 -60 60;' * 2}];\nmpc.gencost = [2 0 0 2 20 0];\n",
+        "case.m",
+    )
+    point = solve_point(network)
+    state = solve_state(point, 0)
+    assert not list_errors(point, 0, state)
+    assert list_errors(point, 0, state * [1, 1e-9]) == {"q_balance"}

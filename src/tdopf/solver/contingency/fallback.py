@@ -4,13 +4,18 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.solver.contingency.cases import CaseBuilder, Cases
-from tdopf.solver.contingency.power_flow import PowerFlowCase, PowerFlowSolution, PowerFlowSolver
+from tdopf.solver.contingency.mode_search import search_modes
+from tdopf.solver.contingency.power_flow import PowerFlowSolution, PowerFlowSolver, StepRules
+from tdopf.solver.contingency.voltage_controls import PowerFlowCase
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission.formulation import Formulation
+
+# With more buses that control a voltage, a search doubles the time of a collapse, and solves one in several hundred.
+_SEARCHED_BUS_LIMIT = 20
 
 
 class FallbackSolver:
@@ -23,15 +28,28 @@ class FallbackSolver:
         self._solver = PowerFlowSolver(self._model, x, options)
 
     def solve_case(self, cases: Cases, index: int) -> PowerFlowSolution | None:
+        case, solver, step_limit = self._build_case(cases, index), self._solver, self._solver.options.iteration_limit
+        for rules in (StepRules(step_limit), StepRules(step_limit, is_stabilized=True)):
+            controls = solver.create_controls(case)
+            if solution := solver.solve_case(case, controls, rules):
+                return solution
+        return search_modes(solver, case, controls) if len(controls.buses) <= _SEARCHED_BUS_LIMIT else None
+
+    def _find_running_sources(self, cases: Cases, index: int) -> BoolArray:
+        is_running = self._builder.sources.in_service & (self._builder.source_island == cases.island[index])
+        changes = cases.get_changes(index)
+        is_running[cases.change_source[changes]] = cases.change_is_running[changes]
+        return is_running
+
+    def _build_case(self, cases: Cases, index: int) -> PowerFlowCase:
         builder, sources, model, base_mva = (
             self._builder,
             self._builder.sources,
             self._model,
             self._point.network.base_mva,
         )
-        is_running = sources.in_service & (builder.source_island == cases.island[index])
+        is_running = self._find_running_sources(cases, index)
         weight_mw, changes = builder.reserve_mw[cases.direction[index]].copy(), cases.get_changes(index)
-        is_running[cases.change_source[changes]] = cases.change_is_running[changes]
         weight_mw[cases.change_source[changes]] = cases.change_weight_mw[changes]
 
         def sum_by_bus(values: FloatArray) -> FloatArray:
@@ -52,6 +70,4 @@ class FallbackSolver:
         weight, limits = sum_by_bus(weight_mw), compute_limits(self._point.solution.voltage_pu)
         is_energised = builder.find_energised_buses(cases, index)
         case = PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
-        return self._solver.solve_case(
-            replace(case, compute_limits=compute_limits) if len(self._voltage_dependent_sources) else case
-        )
+        return replace(case, compute_limits=compute_limits) if len(self._voltage_dependent_sources) else case

@@ -16,6 +16,7 @@ from tdopf.model.contingency import OperatingPoint
 from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.solver.contingency.block_lu import BlockMatrix, factor_matrix, invert_selected
 from tdopf.solver.contingency.cases import CaseBuilder
+from tdopf.solver.contingency.jacobian import compute_admittance_scales
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 # Added to the derivative of the anchor's P by its angle. Without it, the pivot before the slack's would be singular.
@@ -62,7 +63,7 @@ class Island:
         own, mutual = model.self_admittance[graph.terminal], model.mutual_admittance[graph.terminal]
         self.transfer = mutual * voltage[graph.near_row] * voltage[graph.far_row].conj()
         self.own_power = own * magnitude[graph.near_row] ** 2
-        self.shunt = model.shunt[graph.bus]
+        self.shunt, self._admittance_scale = model.shunt[graph.bus], compute_admittance_scales(mutual)
         self._shunt_power, load = self.shunt * magnitude**2, model.load[graph.bus]
         demand = self._sum_by_row(self.own_power + self.transfer) + self._shunt_power + load
         self.source_rows = np.flatnonzero(builder.sources.in_service & (builder.source_island == label))
@@ -116,6 +117,7 @@ class Island:
     ) -> BlockMatrix:
         """Return J's factors at any state. The first two arguments are per terminal, and ``weight`` is per source."""
         graph, sources, count = self.graph, self.sources, len(self.graph.bus)
+        own_power, transfer = self._admittance_scale * own_power, self._admittance_scale * transfer
         by_angle, block_count = 1j * transfer, len(graph.block_keys)
         own = np.column_stack(
             [self._sum_by_row(by_angle), self._sum_by_row(2 * own_power + transfer) + 2 * shunt_power]

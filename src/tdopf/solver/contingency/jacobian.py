@@ -12,6 +12,14 @@ from tdopf.solver.transmission.formulation import Formulation
 
 # Added to the derivative of the anchor bus's P by its angle. Without it, J is singular: all angles can shift together.
 ANCHOR_STIFFNESS = 100.0
+# The factorizations do not pivot, and a series capacitor that cancels a line's reactance gives their common bus a block
+# of zeros. So a Jacobian, but no equation, has this relative error in each branch with a negative reactance.
+_CAPACITOR_ERROR = 1e-4j
+
+
+def compute_admittance_scales(mutual_admittance: ComplexArray) -> ComplexArray:
+    """Return the factor of each terminal's admittances in a Jacobian. The argument is that of a ``Formulation``."""
+    return 1 + _CAPACITOR_ERROR * (mutual_admittance.imag > 0)
 
 
 @compile_inline

@@ -153,7 +153,7 @@ class OutageScreener:
             self.work_counts["fallbacks"] += 1
             if solution := self._fallback.solve_case(cases, case):
                 voltage = allocate_lanes(np.float64, len(island.graph.bus), 2)
-                voltage[..., 0] = solution.voltage_pu[island.graph.bus].view(float).reshape(-1, 2)
+                voltage[..., 0] = solution.compute_phasors()[island.graph.bus].view(float).reshape(-1, 2)
                 yield FinishedLanes(np.zeros(1, np.int64), np.array([case]), np.array([solution.slack_pu]), voltage)
             yield None
 

@@ -1,4 +1,7 @@
-"""The buses' balances in a batch of states, with one state per SIMD lane. A set of lanes is an integer of bits."""
+"""The buses' balances in a batch of states, with one state per SIMD lane. A set of lanes is an integer of bits.
+
+Below 1 pu, an imbalance is divided by its bus's voltage, which makes it a current. At 0 pu, no current has power.
+"""
 
 from typing import NamedTuple
 
@@ -9,6 +12,7 @@ from tdopf.kernel_cache import compile_cached
 from tdopf.lanes import (
     allocate_lanes,
     compare_greater,
+    compute_square_root,
     convert_lanes,
     load_lanes,
     prefetch_lanes,
@@ -161,7 +165,8 @@ def sum_balances(network: Network, batch: Batch, overload: float, voltage_excess
             store_lanes(batch.source_demand_mva, 2 * group + 1, q)
             suspect_bits[branch_count + bus] = ~lost_bits  # A converter can raise its lowest voltage.
             continue
-        p_error, q_error = update_max_norm(p_error, p), update_max_norm(q_error, q)
+        scale = replace_lanes(1.0 / compute_square_root(square), compare_greater(square, 1.0) | lost_bits, 1.0)
+        p_error, q_error = update_max_norm(p_error, p * scale), update_max_norm(q_error, q * scale)
         store_lanes(batch.island_mw, network.island[bus], load_lanes(batch.island_mw, network.island[bus]) + p)
         low_bits = compare_greater(max(network.voltage_min_pu[bus] - voltage_excess_pu, 0.0) ** 2, square)
         high_bits = compare_greater(square, (network.voltage_max_pu[bus] + voltage_excess_pu) ** 2)

@@ -102,7 +102,7 @@ def _evaluate_state(
     headroom_mw = _compute_headroom(network.island, sources, units, is_running, thresholds.min_headroom_mw)
     slack_mw = _subtract_slack(network, sources, is_running, headroom_mw, surplus_mw, demand)
     lowest_pu = _subtract_reactive_generation(network, sources, is_running, square, demand)
-    _measure_imbalances(network, batch, lane, demand, errors)
+    _measure_imbalances(network, batch, lane, demand, square, errors)
     row_count, suspect_bits, ends, bus_group = 0, batch.suspect_bits, network.ends, batch.bus_group
     for monitor in candidates:
         is_watched = (watched_bits[monitor] >> lane) & 1 != 0
@@ -160,12 +160,15 @@ def _sum_surpluses(
 
 
 @compile_kernel
-def _measure_imbalances(network: Network, batch: Batch, lane: int, demand: ComplexArray, errors: FloatArray) -> None:
+def _measure_imbalances(
+    network: Network, batch: Batch, lane: int, demand: ComplexArray, square: FloatArray, errors: FloatArray
+) -> None:
     """``demand`` has the imbalances of the groups, and ``batch`` those of the other buses."""
     island_mw = batch.island_mw[:, lane].copy()
     p_error_mw, q_error_mvar = batch.largest_mva[0, lane], batch.largest_mva[1, lane]
     for group, bus in enumerate(network.source_buses):
-        p_error_mw, q_error_mvar = max(p_error_mw, abs(demand[group].real)), max(q_error_mvar, abs(demand[group].imag))
+        current = demand[group] / np.sqrt(square[group]) if 0 < square[group] < 1 else demand[group]
+        p_error_mw, q_error_mvar = max(p_error_mw, abs(current.real)), max(q_error_mvar, abs(current.imag))
         island_mw[network.island[bus]] += demand[group].real
     errors[_P_BALANCE], errors[_Q_BALANCE] = p_error_mw / network.base_mva, q_error_mvar / network.base_mva
     errors[_ISLAND_BALANCE] = np.abs(island_mw).sum() / network.base_mva  # The sum also keeps a NaN.
