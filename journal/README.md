@@ -1,6 +1,6 @@
 # Journal
 
-One file per key [decision](#decisions), with its options, measurements and failures; per [measurement or audit](#measurements-and-audits); and per [bug](#bugs-found-in-7f6e97a7).
+One file per key [decision](#decisions), with its options, measurements and failures; per [measurement or audit](#measurements-and-audits); and per [bug](#bugs-found-in-b9ffad89).
 A file describes the code at the commits that it
 names; [docs/](../docs) describes the present.
 
@@ -87,6 +87,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Batteries' separate offers, and transmission batteries](decisions/battery-offers.md)
 - [A feeder's switches and head measurement](decisions/live-feeder-state.md)
 - [A battery's duty in its own feeder](decisions/local-duty.md)
+- [Outages without a power flow](decisions/outages-without-a-power-flow.md)
 
 ### Models and files
 
@@ -147,6 +148,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Serving from the only host that is left](decisions/lone-host.md)
 - [Growing a cluster while it serves](decisions/online-growth.md)
 - [Two sites and a witness](decisions/sites.md)
+- [The size of etcd's records and transactions](decisions/bounded-etcd-records.md)
 
 ## Measurements and audits
 
@@ -184,6 +186,41 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The figures of earlier commits](measurements/earlier-figures.md)
 - [The secure day on many machines](measurements/secure-day-on-many-machines.md)
 - [Six ranges of the secure day, and its gain over 791859b1](measurements/secure-day-final.md)
+
+## Bugs found in b9ffad89
+
+- [A gap drained a transmission battery below its floor](bugs/battery-carried-below-floor.md)
+- [A battery took over another's energy in a new model](bugs/battery-inherits-other-energy.md)
+- [Rating C came from the less strict of two limit sets](bugs/cgmes-stricter-limit-set-ignored.md)
+- [A CGMES line with only temporary limits was unlimited](bugs/cgmes-temporary-limit-only.md)
+- [A temporary limit of 0 s became rating C](bugs/cgmes-zero-duration-limit.md)
+- [A reversed DC schedule created power](bugs/dc-schedule-creates-power.md)
+- [De-energised storage lost its energy](bugs/de-energised-storage-loses-energy.md)
+- [A derated branch was `secure` at 187% of its rating](bugs/derated-branch-secure-above-its-rating.md)
+- [Congestion of a double circuit was called `voltage`](bugs/double-circuit-congestion-called-voltage.md)
+- [An earlier snapshot brought back a named token that later ones lacked](bugs/earlier-snapshot-revives-named-token.md)
+- [A battery that charged from empty took no share of an outage](bugs/empty-battery-keeps-charging-after-outage.md)
+- [An interface with equal limits left a feasible case without a result](bugs/equal-limits-do-not-converge.md)
+- [An exported script gave a battery the model's energy](bugs/export-ignores-carried-energy.md)
+- [A flipped bit in a token that the operator chose replaced it everywhere](bugs/flipped-bit-in-a-chosen-token.md)
+- [Large case records stopped restoration and garbage collection](bugs/large-case-records.md)
+- [A negative reserve offer was refused](bugs/negative-reserve-cost-refused.md)
+- [Future rows acted on the binding interval](bugs/offset-column-ignored.md)
+- [A Parquet duration was read as its count of seconds](bugs/parquet-duration-offsets.md)
+- [A plan's memory was quadratic in its intervals](bugs/plan-memory-is-quadratic.md)
+- [`in_service=true` left a shunt out of service](bugs/raw-shunt-cannot-return.md)
+- [A reserve award exceeded `ramp_10`](bugs/reserve-exceeds-ramp-10.md)
+- [Load that was shed to hold reserve was called `voltage`](bugs/reserve-shedding-called-voltage.md)
+- [Restored contributions were pending, but never merged](bugs/restored-contributions-are-excluded.md)
+- [A returning gateway reinstated a revoked token after a rebuild](bugs/returning-gateway-revives-token.md)
+- [Screening took power from an empty battery](bugs/screening-ignores-battery-energy.md)
+- [A short circuit counted as an outage's power flow](bugs/short-circuit-accepted-as-power-flow.md)
+- [Outages with an ordinary power flow were `not_converged`](bugs/solvable-outage-reported-as-collapse.md)
+- [Frequent forecasts multiplied `max_tap_moves`](bugs/tap-moves-ignore-elapsed-time.md)
+- [A whole number with a thousands separator was refused](bugs/thousands-separator-refused.md)
+- [Each change of a named token stayed in etcd's memory at the size of all tokens](bugs/token-writes-fill-etcd.md)
+- [An island that could not balance failed the whole grid](bugs/unbalanced-island-fails-grid.md)
+- [An unknown member of `mpc.reserves` was ignored silently](bugs/unknown-reserve-field-ignored.md)
 
 ## Bugs found in 7f6e97a7
 

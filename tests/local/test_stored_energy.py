@@ -120,3 +120,17 @@ def test_typed_initial_state_with_an_impossible_energy_is_refused(tmp_path, stor
     (tmp_path / "state.csv").write_text(f"feeder,element,stored_kwh\nf,storage.unit,{stored_kwh}\n")
     with pytest.raises(InputError, match=f"data row 1: stored_kwh {stored_kwh} is not in 0 to 40"):
         check_initial_state(tmp_path / "state.csv", index_grid(read_grid(tmp_path, BATTERY)))
+
+
+@pytest.mark.parametrize(
+    ("element", "expected_kwh"), [("line.spur", 25), ("storage.unit", 25), ("feeder", 25), ("line.stub", 19)]
+)
+def test_storage_has_no_idling_loss_while_it_is_disconnected(tmp_path, element, expected_kwh):
+    battery = BATTERY.replace("%idlingkw=0", "%idlingkw=1").replace("bus1=a", "bus1=b")
+    grid = read_grid(tmp_path, f"New Line.spur bus1=a bus2=b\nNew Line.stub bus1=a bus2=c\n{battery}")
+    idle = "" if element == "storage.unit" else "f,storage.unit,,0\n"
+    table = f"feeder,element,in_service,p_mw\n{idle}f,{element},false,\n"
+    with LocalSolver(grid, process_count=1) as solver:
+        solver.solve_forecast(parse_forecast(table.encode(), solver.index), forecast_time=format_interval(0))
+        files = solver.solve_forecast(None, forecast_time=format_interval(60))
+    assert get_unit(files)["stored_kwh"] == pytest.approx(expected_kwh)

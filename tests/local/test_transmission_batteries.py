@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -10,6 +11,7 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver
 from tdopf.local.verify import verify_result
 from tdopf.model.errors import InputError
+from testbed.service import run_tdopf
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
 
 approx = partial(pytest.approx, abs=2e-3)
@@ -121,3 +123,58 @@ def test_bad_forecast_row_is_refused(tmp_path, tables, row, message):
 def test_bad_table_row_is_refused(tmp_path, rows, message):
     with pytest.raises(InputError, match=message):
         read_two_bus_grid(tmp_path, FIELDS, {"batteries": HEADER + rows})
+
+
+@pytest.mark.parametrize(("stated_floor", "expected_kwh"), [("", 1000), ("30000", 30000), ("0", 0)])
+def test_battery_stops_at_its_floor_during_a_gap(tmp_path, stated_floor, expected_kwh):
+    grid = read_two_bus_grid(tmp_path, FIELDS, TABLES)
+    with LocalSolver(grid, process_count=1) as solver:
+        first = parse_rows(grid, f"{OFFERS}gen.3,20,25,,{stated_floor},")
+        solver.solve_forecast(first, forecast_time="2027-01-01T00:00:00Z")
+        files = solver.solve_forecast(None, forecast_time="2027-01-01T03:00:00Z")
+    assert read_column(files, "batteries", "stored_kwh") == [expected_kwh]
+
+
+def solve_after_removal(directory, capacities_kwh, removed_row, rows=""):
+    """Solve with the batteries gen.3, which is full, and gen.4, which is empty; then remove one of them."""
+    battery, units = "2 0 0 99 -99 1 100 1 40 -40", "1 0 0 99 -99 1 100 1 100 0; 1 0 0 99 -99 1 100 1 100 0"
+    state = None
+    for index, kept_kwh in enumerate([capacities_kwh, np.delete(capacities_kwh, removed_row)]):
+        fields = f"mpc.gen = [{units}{f'; {battery}' * len(kept_kwh)}];"
+        fields += f"mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 30 0{'; 2 0 0 2 0 0' * len(kept_kwh)}];"
+        table = "".join(f"gen.{row},{kwh},{kwh / 2}\n" for row, kwh in enumerate(kept_kwh, 3))
+        (own_directory := directory / str(index)).mkdir()
+        grid = read_two_bus_grid(own_directory, fields, {"batteries": f"element,capacity_kwh,stored_kwh\n{table}"})
+        with LocalSolver(grid, process_count=1, initial_state=state) as solver:
+            first = "element,stored_kwh,p_mw,p_min_mw\ngen.3,40000,0,0\ngen.4,0,0,0"
+            files = solver.solve_forecast(parse_rows(grid, rows if index else first))
+            state = solver.initial_state
+    return read_column(files, "batteries", "stored_kwh")
+
+
+@pytest.mark.parametrize(("removed_row", "expected_kwh"), [(0, 0), (1, 40000)])
+def test_capacity_identifies_a_battery_in_a_new_model(tmp_path, removed_row, expected_kwh):
+    assert solve_after_removal(tmp_path, [40000, 80000], removed_row) == approx([expected_kwh])
+
+
+def test_energy_of_one_of_two_equal_batteries_must_be_stated(tmp_path_factory):
+    with pytest.raises(InputError, match=r"the stored energy of gen\.3 is unknown"):
+        solve_after_removal(tmp_path_factory.mktemp("grid"), [40000, 40000], 0)
+    assert solve_after_removal(tmp_path_factory.mktemp("grid"), [40000, 40000], 0, "element,stored_kwh\ngen.3,7") == [7]
+
+
+def test_battery_that_charges_from_empty_takes_a_share_of_an_outage(tmp_path):
+    fields = FIELDS + "mpc.bus(2, 3) = 90;"
+    files = solve_rows(read_two_bus_grid(tmp_path, fields, TABLES, security={}), f"{OFFERS}gen.3,35,50,0,,")
+    assert read_column(files, "generators", "p_mw")[2] == approx(-40)
+    assert read_summary(files)["security"] == "secure"
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+def test_screening_takes_no_power_from_an_empty_battery(tmp_path, is_carried):
+    read_two_bus_grid(tmp_path, FIELDS + "mpc.bus(2, 3) = 120;", TABLES)
+    (tmp_path / "empty.csv").write_text("element,stored_kwh\ngen.3,1000\n")
+    options = ["--initial-state" if is_carried else "--forecast", tmp_path / "empty.csv", "--processes", 1]
+    run_tdopf("solve", tmp_path, *options, "--contingencies", "--output", tmp_path / "result")
+    violations = decode_table((tmp_path / "result/contingencies/violations.parquet").read_bytes()).to_pylist()
+    assert ("gen.1", "p_max") in [(row["outage"], row["limit"]) for row in violations]

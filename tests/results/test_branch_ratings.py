@@ -117,13 +117,13 @@ def test_matpower_branch_without_a_rating_uses_the_preceding_one():
     ("ratings", "scale", "rating_mva", "expected"),
     [
         ((50, 60, 70), 0.5, NAN, [25, 60, 70]),
-        ((50, 0, 0), NAN, 20, [20, 50, 50]),
+        ((50, 0, 0), NAN, 20, [20, 20, 20]),
         ((50, 60, 70), NAN, 65, [65, 65, 70]),
         ((50, 0, 0), 2, NAN, [100, 100, 100]),
         ((50, 40, 0), 0.9, NAN, [45, 40, 40]),
     ],
 )
-def test_forecast_raises_emergency_ratings_but_does_not_lower_them(ratings, scale, rating_mva, expected):
+def test_forecast_raises_emergency_ratings_and_lowers_only_absent_ones(ratings, scale, rating_mva, expected):
     branches = parse_ratings(ratings).branches
     columns = np.full((2, len(branches.rating_mva)), NAN)
     columns[:, 0] = scale, rating_mva
@@ -137,4 +137,4 @@ def test_forecast_scales_a_current_limit_or_replaces_it():
     columns[0, 2], columns[1, 3] = 0.5, 80
     changed, voltage_pu = override_ratings(branches, *columns), np.full(12, 0.9)
     assert compute_end_limits(changed, voltage_pu)[2:4] == pytest.approx(np.array([[23.4, 27], [80, 80]]))
-    assert compute_end_limits(select_rating(changed, "C"), voltage_pu)[2] == pytest.approx([46.8, 54])
+    assert compute_end_limits(select_rating(changed, "C"), voltage_pu)[2] == pytest.approx([23.4, 27])

@@ -27,6 +27,7 @@ from tests.support.transmission_networks import (
     supply_leaf_by_dc_line,
     update_rows,
 )
+from tests.support.two_bus_grid import read_two_bus_grid, solve_rows
 
 
 def create_grid(network, policy=SHEDDING, **settings):
@@ -139,3 +140,15 @@ def test_feeder_that_sheds_at_a_cheap_bus_has_its_own_limits_as_the_cause():
     shedding = decode_table(solved.assemble_files()["shedding.parquet"]).to_pydict()
     causes = dict(zip(shedding["feeder"], shedding["cause"], strict=True))
     assert (causes["passive"], causes["loops"], causes[None]) == ("feeder_limits", "congestion", "congestion")
+
+
+@pytest.mark.parametrize("limits", ["60 0 0 0 0 1 -360 360", "0 0 0 0 0 1 -1.7 1.7"], ids=["ratings", "angles"])
+def test_equal_parallel_branches_are_congested(tmp_path, limits):
+    fields = f"mpc.gen(3, 8) = 0; mpc.branch = [1 2 0 0.05 0 {limits}; 1 2 0 0.05 0 {limits}];"
+    assert get_causes(solve_rows(read_two_bus_grid(tmp_path, fields, shortage={}))) == {2: "congestion"}
+
+
+def test_load_that_is_shed_to_hold_reserve_lacks_capacity(tmp_path):
+    fields = "mpc.gen(3, 8) = 0; mpc.reserves.zones = [1 1 0]; mpc.reserves.req = 80; mpc.reserves.cost = [0; 0];"
+    grid = read_two_bus_grid(tmp_path, fields, shortage={"lost_load_price_per_mwh": 800})
+    assert get_causes(solve_rows(grid)) == {2: "capacity"}

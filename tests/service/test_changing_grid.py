@@ -178,6 +178,14 @@ def test_storage_follows_the_interval_of_its_case(client, tmp_path):
     run_tdopf("verify", tmp_path, tmp_path / "first", "--forecast", tmp_path / "forecast.csv")
 
 
+def test_exported_script_has_the_carried_energy(client, tmp_path):
+    client.add_grid(write_storage_grid(tmp_path, name="carried"))
+    publish_forecast(client, "carried", 0, b"feeder,element,stored_kwh\nf,storage.s,70\n")
+    second = publish_forecast(client, "carried", 1)
+    exported_kwh = float(re.search(r"kwhstored=(\S+)", second.export_opendss("f"))[1])
+    assert exported_kwh == pytest.approx(second.read_table("ders").stored_kwh.iloc[-1]) and exported_kwh < 70
+
+
 def test_discrete_controls_move_by_whole_limited_steps_unless_held(client, base, tmp_path):
     client.add_grid(write_grid(tmp_path, "discrete", optimize_discrete_controls=True, max_tap_moves=1))
     first, second = (publish_forecast(client, "discrete", index) for index in range(2))

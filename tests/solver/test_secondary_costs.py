@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from tdopf.formats.forecast.initial_state import apply_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.model_blobs import compute_grid_digest
@@ -17,6 +16,7 @@ from testbed.grids import write_grid_directory
 from testbed.oracle.monolithic import solve_monolithic_grid
 from testbed.secondary_costs import measure_largest_move, set_secondary_cost_scale
 from testbed.service import write_grid
+from tests.support.initial_states import apply_initial_state
 
 OFFERS = {"own": "", "zero": ",gen.*,,0\n", "equal": ",gen.*,,20\n"}
 

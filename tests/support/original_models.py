@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 
-from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state
+from tdopf.formats.forecast.initial_state import encode_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.opendss.engine import Engine
@@ -16,6 +16,7 @@ from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import apply_overrides
 from testbed.grids import write_grid_directory
+from tests.support.initial_states import apply_initial_state
 from tests.support.opendss import BASE_MODEL
 
 TIGHT_SOLVE = "solve tolerance=1e-10 maxiterations=200"

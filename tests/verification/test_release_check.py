@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state
+from tdopf.formats.forecast.initial_state import encode_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.result.files import RESULT_FILES, write_result_directory
 from tdopf.local.verify import verify_result, verify_result_directory
@@ -19,6 +19,7 @@ from tdopf.model.grid import GridSettings
 from tdopf.model.solution import TransmissionSolution
 from tdopf.results.pipeline import VerificationError
 from tdopf.verification.transmission import compute_branch_flows, compute_transmission_cost
+from tests.support.initial_states import apply_initial_state
 
 
 def edit_table(files, name, edit):

@@ -159,13 +159,16 @@ def solve_locally(
     from tdopf.api.types import Summary
     from tdopf.cli.iteration_log import IterationLog
     from tdopf.filesystem.export_directory import write_export
+    from tdopf.formats.forecast.case_forecast import resolve_result_forecast
     from tdopf.formats.forecast.reader import read_forecast_with_digest
     from tdopf.formats.result.csv_output import write_csv_directory
-    from tdopf.formats.result.files import DERIVED_FILES, SUMMARY_FILE, write_result_directory
+    from tdopf.formats.result.files import DERIVED_FILES, INITIAL_STATE_FILE, SUMMARY_FILE, write_result_directory
     from tdopf.formats.result.names import add_names
     from tdopf.formats.result.violations import count_violations, encode_violations
     from tdopf.local.contingencies import screen_result
     from tdopf.local.solve import solve_grid
+    from tdopf.model.element_index import index_grid
+    from tdopf.model.forecast import create_empty_forecast
     from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.results.derived_files import derive_file
     from tdopf.solver.couplings import get_coupling_options
@@ -214,12 +217,16 @@ def solve_locally(
         sys.exit(ExitStatus.FAILED)
     if violations_path:
         _remove_regular_file(violations_path)
+    if is_explained or csv_directory or is_screened:
+        stated = forecast or create_empty_forecast(grid.header)
+        forecast = resolve_result_forecast(index_grid(grid), stated, files.get(INITIAL_STATE_FILE))
     network = (forecast or grid.header).transmission
     derived = {
         name: derive_file(name, grid.header, network, files) for name in DERIVED_FILES if is_explained or csv_directory
     }
     report = None
     if is_screened:
+        assert forecast is not None
         with show_progress("Screening outages"):
             report = screen_result(grid.header, forecast, files, process_count or count_cores())
     write_result_directory(output_directory, files | derived if is_explained else files)

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from tdopf.formats.forecast.case_forecast import resolve_case_forecast
 from tdopf.formats.forecast.initial_state import resolve_initial_state
 from tdopf.formats.forecast.reader import read_forecast_with_digest
 from tdopf.formats.grid.model_blobs import compute_grid_digest
@@ -24,7 +25,7 @@ from tdopf.formats.result.files import INITIAL_STATE_FILE, VIOLATIONS_FILE, read
 from tdopf.local.forked_map import map_in_forks
 from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import index_grid
-from tdopf.model.forecast import Forecast, apply_energy_limits, create_empty_forecast
+from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
@@ -62,12 +63,12 @@ def verify_result(
         decode_named_table(files, VIOLATIONS_FILE, ())
     if summary.get("unserved_mw"):
         decode_named_table(files, SHEDDING.file_name, ())
+    state = None
     if INITIAL_STATE_FILE in files or summary.get("initial_state_digest"):
         decode_named_table(files, INITIAL_STATE_FILE, ())
         state = resolve_initial_state(index_grid(grid), files[INITIAL_STATE_FILE])
-        forecast = state.apply_to_forecast(forecast, header)
         look_ahead_minutes = state.plan.look_ahead_minutes if state.plan else 0.0
-    forecast = apply_energy_limits(forecast)
+    forecast = resolve_case_forecast(header, forecast, state)
     network, transmission = forecast.transmission, decode_transmission_tables(files)
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
     tables_by_feeder = decode_feeder_tables(files, header.feeder_names)

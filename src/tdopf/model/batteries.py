@@ -86,11 +86,15 @@ def set_battery_offers(
 
 
 def advance_battery_energy(
-    batteries: GeneratorBatteries, stored_kwh: FloatArray, p_mw: FloatArray, hours: FloatArray | float
+    batteries: GeneratorBatteries,
+    stored_kwh: FloatArray,
+    p_mw: FloatArray,
+    hours: FloatArray | float,
+    floor_kwh: FloatArray | float = 0.0,
 ) -> FloatArray:
-    """Return what remains of ``stored_kwh`` after ``p_mw`` for ``hours``. A battery stops when empty or full."""
+    """Return what remains of ``stored_kwh`` after ``p_mw`` for ``hours``. It stops at ``floor_kwh`` or when full."""
     loss_kw = 1e3 * np.where(p_mw > 0, p_mw / batteries.discharge_efficiency, p_mw * batteries.charge_efficiency)
-    return np.clip(stored_kwh - loss_kw * hours, 0.0, batteries.capacity_kwh)
+    return np.clip(stored_kwh - loss_kw * hours, np.minimum(floor_kwh, stored_kwh), batteries.capacity_kwh)
 
 
 def get_stored_energy(batteries: GeneratorBatteries) -> FloatArray:

@@ -38,16 +38,21 @@ def get_device_ranges(circuit: Circuit) -> FloatArray:
 
 
 def compute_device_bounds(
-    circuit: Circuit, device_setting: FloatArray, is_optimized: BoolArray, settings: GridSettings
+    circuit: Circuit,
+    device_setting: FloatArray,
+    is_optimized: BoolArray,
+    settings: GridSettings,
+    accrued_moves: FloatArray | float = np.nan,
 ) -> tuple[FloatArray, FloatArray]:
     """Return the lowest and highest whole setting that each device can reach from ``device_setting`` in one interval.
 
     Both bounds equal ``device_setting`` where ``is_optimized`` is false, the device is locked or no whole setting is
-    within reach.
+    within reach. ``accrued_moves`` lowers the move limits of ``settings`` where it is not NaN.
     """
     first, last, step = get_device_ranges(circuit).T
     device_counts = (len(circuit.regulators), len(circuit.capacitors))
     max_moves = np.repeat((settings.max_tap_moves, settings.max_capacitor_moves), device_counts)
+    max_moves = np.fmin(max_moves, accrued_moves)
     position = (device_setting - first) / step
     lowest = np.ceil(np.maximum(position - max_moves, 0.0) - _POSITION_TOLERANCE)
     highest = np.floor(np.minimum(position + max_moves, (last - first) / step) + _POSITION_TOLERANCE)

@@ -36,7 +36,8 @@ class FeederOverrides:
     """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
 
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and the energies the
-    DERs; ``setting`` and ``hold`` the devices. ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
+    DERs; ``setting``, ``hold`` and the initial state's ``max_moves`` the devices.
+    ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
     last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
     ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
     ``bus_voltage_pu`` and ``shed_fraction`` are the values at which the head power was measured.
@@ -172,7 +173,8 @@ def list_connected_buses(header: GridHeader, feeders: OverrideTable) -> list[int
 
 def disconnect_islanded_feeders(header: GridHeader, buses: Buses, feeders: OverrideTable) -> OverrideTable:
     """Take each feeder out of service whose bus is de-energised in ``buses``."""
-    is_islanded = feeders.get_service_flags() & ~buses.in_service[find_bus_indices(buses, header.feeder_bus_numbers)]
+    stated = replace(feeders, columns={name: each for name, each in feeders.columns.items() if name != "is_islanded"})
+    is_islanded = stated.get_service_flags() & ~buses.in_service[find_bus_indices(buses, header.feeder_bus_numbers)]
     if not is_islanded.any():
         return feeders
     starts = np.zeros(len(feeders), np.int64)
@@ -211,12 +213,20 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     if not overrides.in_service:
         return replace(conditions, in_service=False, is_islanded="is_islanded" in columns)
     if "in_service" in columns or feeder.topology:
-        is_out = np.asarray(feeder.topology.is_parked_der if feeder.topology else False)
-        if "in_service" in columns:
-            is_out = is_out | (columns["in_service"][: len(feeder.circuit.ders.name)] == 0)
+        is_out = find_stopped_ders(feeder, overrides)
         bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in DER_BOUND_FIELDS}
         conditions = replace(conditions, **bounds)
     return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
+
+
+def find_stopped_ders(feeder: Feeder, overrides: FeederOverrides) -> BoolArray:
+    """Select the DERs that are out of service or de-energised. ``feeder`` must have the forecast's switch states."""
+    is_stopped = np.full(len(feeder.circuit.ders.name), not overrides.in_service)
+    if feeder.topology:
+        is_stopped |= feeder.topology.is_parked_der
+    if "in_service" in overrides.columns:
+        is_stopped |= overrides.columns["in_service"][: len(is_stopped)] == 0
+    return is_stopped
 
 
 def _hold_slow_capacitors(feeder: Feeder, conditions: FeederConditions, interval_hours: float) -> FeederConditions:
@@ -273,7 +283,7 @@ def _override_conditions(
         return conditions
     setting = override_values(own.device_setting, columns.get("setting"))
     is_optimized = (own.device_setting_min < own.device_setting_max) & (override_values(0, columns.get("hold")) == 0)
-    lowest, highest = compute_device_bounds(circuit, setting, is_optimized, settings)
+    lowest, highest = compute_device_bounds(circuit, setting, is_optimized, settings, columns.get("max_moves", np.nan))
     return replace(conditions, device_setting=setting, device_setting_min=lowest, device_setting_max=highest)
 
 

@@ -64,26 +64,6 @@ def resolve_islands(
     )
 
 
-def stop_unsupplied_islands(
-    network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]
-) -> tuple[TransmissionNetwork, list[str]]:
-    """Stop the generators of each island with consumers and no source of active power, if another island has one.
-
-    Such a generator is a compensator, or a solar plant at night. ``resolve_islands`` then de-energises the island.
-    """
-    buses, generators, island = network.buses, network.generators, label_islands(network)
-    is_source = buses.in_service & ((buses.load_mw < 0) | (buses.shunt_mw < 0))
-    is_source[generators.bus_index[generators.in_service & (generators.p_max_mw > 0)]] = True
-    is_consumer = (compute_consumer_load(buses).real > 0) | np.isin(buses.number, feeder_bus_numbers)
-    is_unsupplied = np.isin(island, island[is_consumer]) & ~np.isin(island, island[is_source])
-    is_stopped = generators.in_service & is_unsupplied[generators.bus_index] & is_source.any()
-    warnings = [
-        f"gen.{row + 1} is shut down, because its island has no active power for its load"
-        for row in np.flatnonzero(is_stopped).tolist()
-    ]
-    return replace(network, generators=replace(generators, in_service=generators.in_service & ~is_stopped)), warnings
-
-
 def _find_loaded_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
     buses = network.buses
     return buses.in_service & (
@@ -190,7 +170,7 @@ def _find_consumer_buses(network: TransmissionNetwork, feeder_bus_numbers: Seque
     return buses.in_service & ((compute_consumer_load(buses) != 0) | np.isin(buses.number, feeder_bus_numbers))
 
 
-def _compute_shunt_range(buses: Buses, nominal_power: FloatArray) -> tuple[FloatArray, FloatArray]:
+def compute_shunt_range(buses: Buses, nominal_power: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return each bus's least and most shunt power within its voltage limits; ``nominal_power`` is that at 1 pu."""
     has_shunt = buses.in_service & (nominal_power != 0)
     first, second = (
@@ -224,7 +204,7 @@ def _list_injection_ranges(network: TransmissionNetwork, island: IntegerArray) -
     """Return the AC island and the least and most MW of each generator, shunt load, exchange and tie converter."""
     buses, generators, lines = network.buses, assign_required_outputs(network.generators, island), network.dc_lines
     shunt_mw = np.bincount(island, buses.shunt_mw)
-    lowest_mw, highest_mw = (np.bincount(island, power) for power in _compute_shunt_range(buses, buses.shunt_mw))
+    lowest_mw, highest_mw = (np.bincount(island, power) for power in compute_shunt_range(buses, buses.shunt_mw))
     exchange_mw = compute_consumer_load(buses).real - buses.load_mw
     units = [
         (generators.in_service, island[generators.bus_index], generators.p_min_mw, generators.p_max_mw),

@@ -26,6 +26,9 @@ class TransmissionPrices:
     is_feeder_determined: BoolArray  # Whether the marginal values at a feeder's boundary are unique.
     reserve_price: FloatArray = field(default_factory=lambda: np.empty(0))  # Per reserve zone and MW.
     interface_price: FloatArray = field(default_factory=lambda: np.empty(0))  # Per interface and MW; signed.
+    # rating_price, angle_price and interface_price without NaN. Where one is not unique, as for parallel branches, it
+    # is the solver's choice, and together they still explain the bus prices.
+    branch_multipliers: tuple[FloatArray, FloatArray, FloatArray] | None = None
 
 
 class LimitPrice(NamedTuple):

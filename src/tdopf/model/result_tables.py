@@ -255,6 +255,8 @@ BATTERIES = ResultTable(
         ResultColumn("gen", int, "", "The generator's row in the case, from 1."),
         ResultColumn("stored_kwh", float, "kWh", "The energy at the interval's start.", min_change=1.0),
         ResultColumn("final_kwh", float, "kWh", "The energy at its end.", min_change=1.0),
+        ResultColumn("min_stored_kwh", float, "kWh", "The floor in this interval.", is_optional=True),
+        ResultColumn("capacity_kwh", float, "kWh", "The capacity.", is_optional=True),
     ),
     key=("gen",),
     element_kind="gen",
@@ -321,6 +323,7 @@ DERS = ResultTable(
         ResultColumn(
             "stored_kwh", float, "kWh", "The energy or usable fuel at the interval's start, if any.", is_optional=True
         ),
+        ResultColumn("energised", bool, "", "False if it is out of service or de-energised.", is_optional=True),
     ),
     key=("feeder", "element"),
 )

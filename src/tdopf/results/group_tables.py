@@ -18,7 +18,8 @@ def build_battery_tables(network: TransmissionNetwork, solution: TransmissionSol
         return {}
     rows, stored_kwh = batteries.generator_index, get_stored_energy(batteries)
     final_kwh = advance_battery_energy(batteries, stored_kwh, solution.generator_p_mw[rows], batteries.interval_hours)
-    return {BATTERIES.name: {"gen": rows.astype(int) + 1, "stored_kwh": stored_kwh, "final_kwh": final_kwh}}
+    limits = {"min_stored_kwh": batteries.min_stored_kwh, "capacity_kwh": batteries.capacity_kwh}
+    return {BATTERIES.name: {"gen": rows.astype(int) + 1, "stored_kwh": stored_kwh, "final_kwh": final_kwh, **limits}}
 
 
 def build_reserve_tables(network: TransmissionNetwork, solution: TransmissionSolution) -> Tables:

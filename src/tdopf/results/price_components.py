@@ -51,18 +51,17 @@ def compute_branch_prices(network: TransmissionNetwork, solution: TransmissionSo
 
     It excludes the marginal losses, which multiply any upstream price without bound near a voltage collapse.
     """
-    assert solution.prices is not None
+    assert solution.prices is not None and solution.prices.branch_multipliers is not None
     flows, count = _TerminalFlows(network, solution), len(network.buses.number)
     power = flows.own + flows.mutual
-    rating_price = np.nan_to_num(solution.prices.rating_price)
+    rating_price, angle_price, interface_price = solution.prices.branch_multipliers
     ends_mva = network.base_mva * abs(power).reshape(-1, 2)
     end = (ends_mva - compute_end_limits(network.branches, solution.voltage_pu)).argmax(axis=1)
     # The derivative of the priced magnitudes is the real part of ``weight`` times that of the complex powers.
     weight = (rating_price[:, None] * np.eye(2)[end]).ravel() * np.exp(-1j * np.angle(power))
     if (interfaces := network.interfaces) is not None:
-        interface_price = np.nan_to_num(solution.prices.interface_price)[interfaces.interface_index]
-        np.add.at(weight, 2 * interfaces.branch_index, interfaces.sign * interface_price)
-    angle_price = np.degrees(np.nan_to_num(solution.prices.angle_price)) / network.base_mva
+        np.add.at(weight, 2 * interfaces.branch_index, interfaces.sign * interface_price[interfaces.interface_index])
+    angle_price = np.degrees(angle_price) / network.base_mva
     by_angle = (1j * weight * flows.mutual).real + np.outer(angle_price, [1, 0]).ravel()
     by_far_voltage = (weight * flows.mutual).real
     gradient = np.append(

@@ -97,15 +97,20 @@ def _divide_headroom(
     lost_load_price: float,
     generators_without_ramps: Generators | None,
 ) -> tuple[FloatArray, tuple[FloatArray, FloatArray]]:
-    """Return each generator's unused MW: those that only the network withholds, those that its ramp and offer do."""
-    generators, p_mw = network.generators, solution.generator_p_mw
+    """Return each generator's unused MW: those that only the network withholds, those that its ramp and offer do.
 
-    def compute_headroom(own: Generators) -> FloatArray:
-        headroom_mw = np.nan_to_num(narrow_ranges_to_units(own, p_mw).p_max_mw - p_mw, posinf=1e6)
+    An award of reserve uses the top of a generator's capacity.
+    """
+    generators, p_mw = network.generators, solution.generator_p_mw
+    award_mw = 0.0 if solution.reserve_mw is None else solution.reserve_mw
+
+    def compute_headroom(own: Generators, reserved_mw: FloatArray | float = 0.0) -> FloatArray:
+        headroom_mw = np.nan_to_num(narrow_ranges_to_units(own, p_mw).p_max_mw - p_mw - reserved_mw, posinf=1e6)
         return np.where(generators.in_service & (headroom_mw > _MIN_HEADROOM_MW), headroom_mw, 0.0)
 
-    headroom_mw = compute_headroom(generators)
-    ramp_mw = np.maximum(compute_headroom(generators_without_ramps or generators) - headroom_mw, 0.0)
+    unused_mw = compute_headroom(generators_without_ramps or generators, award_mw)
+    headroom_mw = np.minimum(compute_headroom(generators), unused_mw)
+    ramp_mw = unused_mw - headroom_mw
     cost, next_cost = (evaluate_cost_curves(generators.active_cost, p_mw + step) for step in (0.0, _OFFER_STEP_MW))
     is_expensive = (next_cost - cost) / _OFFER_STEP_MW >= _SCARCITY_FRACTION * lost_load_price
     return headroom_mw * ~is_expensive, (ramp_mw * ~is_expensive, (headroom_mw + ramp_mw) * is_expensive)

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import defaultdict
-from dataclasses import replace
 from functools import cache
 
 from async_lru import alru_cache
@@ -14,10 +13,8 @@ from tdopf.cluster.inputs.contributions import ContributionTables
 from tdopf.cluster.inputs.loader import InputLoader, LoadedModel
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.digest import BlobRef
-from tdopf.formats.forecast.initial_state import apply_initial_state, read_interval_seconds
 from tdopf.formats.grid.model_blobs import decode_feeder
-from tdopf.model.forecast import Forecast, OverrideTable
+from tdopf.model.forecast import Forecast
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.results.feeder_case import prepare_feeder
 
@@ -31,8 +28,7 @@ class InputCache:
             lambda grid: ContributionTables(self._inputs_by_grid[grid], catalog, blobs, parsers)
         )
         self._load_feeder_indices = alru_cache(maxsize=256)(self._read_feeder_indices)
-        self._load_interval_hours = alru_cache(maxsize=256)(self._read_interval_hours)
-        self._load_started_feeders = alru_cache(maxsize=2)(self._apply_initial_state)
+        self.load_forecast = alru_cache(maxsize=2)(self._read_forecast)
 
     async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
         return await self._inputs_by_grid[grid].load_model(model)
@@ -43,10 +39,8 @@ class InputCache:
     async def validate_table(self, grid: GridRecord, table: bytes, source: str) -> tuple[str, ...]:
         return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source)
 
-    async def load_forecast(self, case: CaseRecord) -> Forecast:
-        return (
-            await self._inputs_by_grid[case.grid].load_forecast(case.model, case.forecast, case.table_version)
-        ).forecast
+    async def _read_forecast(self, case: CaseRecord) -> Forecast:
+        return await self._inputs_by_grid[case.grid].load_result_forecast(case)
 
     async def find_feeder_index(self, case: CaseRecord, feeder_name: str) -> int:
         return await self.find_model_feeder(case.grid, case.model, feeder_name)
@@ -64,20 +58,9 @@ class InputCache:
         manifest = await self._catalog.read_model_manifest(case.model)
         feeder = decode_feeder(await self._blobs.get(manifest.feeders[feeder_index].blob))
         settings = (await self.load_model(case.grid, case.model)).header.settings
-        feeders = (await self.load_forecast(case)).feeders
-        if "measured_p_mw" in feeders.columns and case.initial_state:  # The loads then depend on the last setpoints.
-            feeders = await self._load_started_feeders(case)
-        overrides = replace(feeders[feeder_index], interval_hours=await self._load_interval_hours(case.initial_state))
+        overrides = (await self.load_forecast(case)).feeders[feeder_index]
         prepared = await asyncio.to_thread(prepare_feeder, feeder, overrides, settings)
         return prepared.feeder, prepared.conditions
-
-    async def _apply_initial_state(self, case: CaseRecord) -> OverrideTable:
-        assert case.initial_state is not None
-        index, state = (await self.load_model(case.grid, case.model)).index, await self._blobs.get(case.initial_state)
-        return (await asyncio.to_thread(apply_initial_state, await self.load_forecast(case), index, state)).feeders
-
-    async def _read_interval_hours(self, initial_state: BlobRef | None) -> float:
-        return read_interval_seconds(await self._blobs.get(initial_state) if initial_state else None) / 3600
 
     async def _read_feeder_indices(self, model: ModelVersion) -> dict[str, int]:
         manifest = await self._catalog.read_model_manifest(model)

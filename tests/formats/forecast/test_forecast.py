@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.forecast import names as forecast_names
-from tdopf.formats.forecast.initial_state import apply_initial_state, carries_setpoints, encode_initial_state
+from tdopf.formats.forecast.initial_state import carries_setpoints, encode_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.model.arrays import encode_names
 from tdopf.model.conditions import compute_device_bounds
@@ -20,6 +20,7 @@ from tdopf.model.errors import InputError
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Grid, GridSettings
 from tests.support.fuzzing import fuzz_settings, mutate_bytes
+from tests.support.initial_states import apply_initial_state
 from tests.support.solved_grid import copy_small_grid
 
 SETTINGS = GridSettings(optimize_discrete_controls=True, max_tap_moves=2, generator_ramp_mw=np.array([5.0, np.inf]))

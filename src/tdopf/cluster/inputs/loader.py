@@ -8,12 +8,13 @@ from dataclasses import dataclass, replace
 from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import ModelVersion
+from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.inputs.parser_pool import ParseJob, ParserPool
 from tdopf.cluster.protocol.replication import format_feeder_key
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.formats.codec import decode_value
+from tdopf.formats.forecast.case_forecast import resolve_result_forecast
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
     compute_switching_key,
@@ -87,6 +88,13 @@ class InputLoader:
         forecast = (await asyncio.shield(parsing)).forecast
         await self.check_limit_rows(model, list_unchecked_overrides(forecast), source)
         return forecast.warnings
+
+    async def load_result_forecast(self, case: CaseRecord) -> Forecast:
+        """Return the conditions under which the result of ``case`` applies."""
+        index = (await self.load_model(case.model)).index
+        forecast = (await self.load_forecast(case.model, case.forecast, case.table_version)).forecast
+        initial_state = await self._blobs.get(case.initial_state) if case.initial_state else None
+        return await asyncio.to_thread(resolve_result_forecast, index, forecast, initial_state)
 
     async def validate_stored_table(self, version: ModelVersion, ref: BlobRef, table_version: int) -> None:
         """Like ``validate_table``, with the parse that ``load_forecast`` makes."""

@@ -102,7 +102,6 @@ from tdopf.model.islands import (
     resolve_islands,
     shut_down_surplus_islands,
     shut_down_unloaded_islands,
-    stop_unsupplied_islands,
 )
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_packing_kernels, pack_slices
@@ -111,6 +110,7 @@ from tdopf.model.reserves import record_reserve_capacity
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.terminal_currents import apply_terminal_currents
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.unbalanced_islands import apply_shutdowns, select_shutdowns
 from tdopf.model.unit_limits import apply_unit_limits
 
 _LISTED_NAME_COUNT = 8
@@ -231,7 +231,9 @@ def _resolve_horizon(
 
     def resolve_advisory_rows(rows: pa.Table) -> Forecast | InputError:
         try:
-            return _resolve_interval(rows, index, source, [], table_version)
+            interval = _resolve_interval(rows, index, source, [], table_version)
+            shutdowns = select_shutdowns(interval, index.header, searches_power_flows=False)
+            return apply_shutdowns(interval, index.header, shutdowns)
         except InputError as error:
             return type(error)(*error.problems)  # Its traceback would keep the interval's arrays.
 
@@ -276,11 +278,8 @@ def _resolve_interval(
         check_dc_losses(network, ProblemList(source))
     feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
-        if sheds_load := header.settings.shortage is not None:
-            network, supply_warnings = stop_unsupplied_islands(network, feeder_buses)
-            warnings += supply_warnings
         try:
-            network = resolve_islands(network, source, feeder_buses, sheds_load=sheds_load)
+            network = resolve_islands(network, source, feeder_buses, sheds_load=header.settings.shortage is not None)
         except InputError as error:
             raise _IslandError(*error.problems) from None
     if not is_lenient:

@@ -1,12 +1,14 @@
 """The stored energy and fuel that a case takes over from the last published result."""
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.batteries import advance_battery_energy
 from tdopf.model.element_index import DER_SECTION, GridIndex
+from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast, override_values
 
 _UNKNOWN_ENERGY_CAUSE = "the last result has none for them, and the forecast has no stored_kwh"
@@ -16,14 +18,32 @@ def has_stored_energy(index: GridIndex) -> bool:
     return bool(index.capacity_kwh.any()) or index.header.transmission.batteries is not None
 
 
+class BatteryOrigins(NamedTuple):
+    """Per generator, with NaN for an unknown value."""
+
+    stored_kwh: FloatArray  # When its last setpoint began to apply.
+    floor_kwh: FloatArray
+    is_uncertain: BoolArray  # It may continue any of several batteries, whose energies differ.
+
+
 def carry_battery_energy(
-    forecast: Forecast, stored_kwh: FloatArray, p_mw: FloatArray, hours: FloatArray, is_result: bool
+    forecast: Forecast, origins: BatteryOrigins, p_mw: FloatArray, hours: FloatArray, is_result: bool
 ) -> Forecast:
-    """Start each transmission battery from ``stored_kwh`` after ``p_mw`` for ``hours``, all given per generator."""
+    """Start each transmission battery from ``origins`` after ``p_mw`` for ``hours``, which are per generator.
+
+    Raise ``InputError`` if an origin is uncertain and ``forecast`` does not state the energy.
+    """
     if (batteries := forecast.transmission.batteries) is None:
         return forecast
     rows, warnings = batteries.generator_index, forecast.warnings
-    carried_kwh = advance_battery_energy(batteries, stored_kwh[rows], np.nan_to_num(p_mw[rows]), hours[rows])
+    if len(uncertain := rows[origins.is_uncertain[rows] & np.isnan(batteries.stated_kwh)]):
+        raise InputError(
+            f"the stored energy of {', '.join(f'gen.{row + 1}' for row in uncertain)} is unknown, because the last "
+            "result is of a model version in which no single battery matches: submit a forecast with its stored_kwh"
+        )
+    carried_kwh = advance_battery_energy(
+        batteries, origins.stored_kwh[rows], np.nan_to_num(p_mw[rows]), hours[rows], origins.floor_kwh[rows]
+    )
     if is_result and len(unknown := rows[np.isnan(carried_kwh) & np.isnan(batteries.stated_kwh)]):
         names = ", ".join(f"gen.{row + 1}" for row in unknown)
         warnings += (f"the model's stored energy applies to {names}: {_UNKNOWN_ENERGY_CAUSE}",)

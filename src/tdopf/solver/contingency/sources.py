@@ -80,7 +80,10 @@ def list_sources(point: OperatingPoint) -> Sources:
         q_min, q_max = np.where(np.isnan(generators.q_per_p), [q_min, q_max], q_mvar)
     reserve_mw = np.array([generators.p_max_mw - p_mw, p_mw - generators.p_min_mw])
     reserve_mw = np.where(np.isinf(reserve_mw), np.abs(p_mw).sum(), reserve_mw).clip(_GENERATOR_WEIGHT_MIN_MW)
-    reserve_mw *= generators.p_max_mw > 0  # Excludes dispatchable loads and synchronous condensers.
+    is_responsive = generators.p_max_mw > 0  # Excludes dispatchable loads and synchronous condensers.
+    if network.batteries is not None:
+        is_responsive[network.batteries.generator_index] = True  # An empty one can still charge less.
+    reserve_mw *= is_responsive
     is_fixed = generators.q_min_mvar == generators.q_max_mvar
     is_fixed &= False if generators.is_scheduled is None else generators.is_scheduled
     reserve_mw *= ~is_fixed

@@ -36,19 +36,22 @@ class Units(NamedTuple):
 
 def list_sources(point: OperatingPoint) -> Sources:
     solution, generators, lines = point.solution, point.network.generators, point.network.dc_lines
-    parts = [_list_generators(generators, solution.generator_p_mw, solution.generator_q_mvar)]
+    batteries = point.network.batteries
+    is_battery = np.isin(np.arange(len(generators.bus_index)), () if batteries is None else batteries.generator_index)
+    parts = [_list_generators(generators, is_battery, solution.generator_p_mw, solution.generator_q_mvar)]
     if lines is not None and solution.dc_line_power is not None:
         parts.append(_list_converters(lines, solution.dc_line_power, len(generators.bus_index)))
     return Sources(*(np.ascontiguousarray(np.concatenate(column)) for column in zip(*parts, strict=True)))
 
 
-def _list_generators(generators: Generators, p_mw: FloatArray, q_mvar: FloatArray) -> Sources:
+def _list_generators(generators: Generators, is_battery: BoolArray, p_mw: FloatArray, q_mvar: FloatArray) -> Sources:
     count = len(p_mw)
     is_scheduled = np.zeros(count, bool) if generators.is_scheduled is None else generators.is_scheduled
     is_fixed = is_scheduled & (generators.q_min_mvar == generators.q_max_mvar)
     headroom_mw = np.column_stack([generators.p_max_mw - p_mw, p_mw - generators.p_min_mw])
     headroom_mw[np.isinf(headroom_mw)] = np.abs(p_mw).sum()
-    headroom_mw = np.maximum(headroom_mw, MIN_HEADROOM_MW) * ((generators.p_max_mw > 0) & ~is_fixed)[:, None]
+    takes_share = ((generators.p_max_mw > 0) | is_battery) & ~is_fixed
+    headroom_mw = np.maximum(headroom_mw, MIN_HEADROOM_MW) * takes_share[:, None]
     nominal_mvar, exponent = np.zeros((count, 2)), np.zeros(count)
     if generators.nominal_q_mvar is not None and generators.q_voltage_exponent is not None:
         nominal_mvar = generators.nominal_q_mvar

@@ -30,7 +30,6 @@ from tdopf.model.contingency import (
     create_operating_point,
     list_outage_indices,
 )
-from tdopf.model.ramps import remove_ramp_limits
 from tdopf.model.result_tables import list_solution_files
 from tdopf.model.screening import ScreeningQuery
 from tdopf.solver.contingency.report import list_outage_results
@@ -107,7 +106,7 @@ class ScreeningRunner:
 
     async def _load_operating_point(self, case: CaseRecord) -> OperatingPoint:
         header = (await self._inputs.load_model(case.model)).header
-        forecast = (await self._inputs.load_forecast(case.model, case.forecast, case.table_version)).forecast
+        forecast = await self._inputs.load_result_forecast(case)
         files = {name: await self._catalog.read_result_file(case, name) for name in list_solution_files(header)}
         solution = await asyncio.to_thread(decode_transmission_solution, header, files)
-        return create_operating_point(header, remove_ramp_limits(forecast), solution)
+        return create_operating_point(header, forecast.transmission, solution)

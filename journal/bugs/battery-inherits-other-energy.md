@@ -1,0 +1,13 @@
+# A battery took over another's energy in a new model
+
+**Found by** an independent test of look-ahead.
+
+**Symptom.** After the first of two unnamed batteries at a bus was removed, the empty one got its 26,667 kWh, and a setpoint of 20
+MW.
+
+**Cause.** Generators with equal limits and costs were paired by order, and only ramp origins were checked for uncertainty.
+
+**Fix.** The capacity is part of a battery's identity. If equal batteries with different energies become fewer, the case fails by
+name until a forecast states the energy. The stored identities are unchanged, so that earlier results still match.
+
+**Test.** `test_capacity_identifies_a_battery_in_a_new_model` and the next test in `tests/local/test_transmission_batteries.py`.

@@ -1,0 +1,22 @@
+# An island that could not balance failed the whole grid
+
+**Found by** independent tests of N-1 security and of the file formats, in four forms.
+
+**Symptom.** Under `[shortage]`, the main network got no setpoints if an island had an empty battery, a calm wind farm behind an
+export-only DC line, a fixed DC export, or no solar power in a forecast without any `in_service` cell. Leads added a source below
+the no-load losses, and a pump that its ramp kept consuming.
+
+**Cause.** The reader looked only for a generator with `p_max_mw > 0`, before energy and ramps applied, across DC lines of any
+direction, and only in tables with an outage.
+
+**Fix.** `model/unbalanced_islands.py` has one rule, which `resolve_case_forecast` applies after every limit but a plan's. Bounds
+on active power decide first. An island of up to 300 buses then gets a search for a power flow, in which each load is a variable.
+Testing at zero load alone would have de-energised an island whose minimum generation needs its load. Advisory intervals use only
+the bounds.
+
+**Open.** The transmission model does not know what a feeder can draw, so the search lets it draw any P of at least 0. An island
+whose surplus exceeds its feeders' load, or whose source is below their no-load losses, still fails the grid. The main network is
+not the largest island by buses: in two of the four reports, that was the dead one or a tie.
+
+**Test.** `tests/local/test_unbalanced_islands.py`. Its seeded test requires that every random island is published, and that the
+solver alone fails on each one that is de-energised.

@@ -1,0 +1,116 @@
+"""Under ``[shortage]``, an island that cannot balance costs only its own load."""
+
+import numpy as np
+import pytest
+
+from tdopf.formats.forecast import case_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.solver.interface import SolveError
+from testbed.grids import write_grid_directory
+from tests.support.known_failures import mark_known_failure
+from tests.support.opendss import write_model
+from tests.support.two_bus_grid import read_column, read_summary, solve_rows
+
+# Branch 2 connects buses 3 to 5, which have 25 MW of load and gen.2, to the main network.
+CASE = """mpc.version = '2'; mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1.05 0.95; 2 1 100 20 0 0 1 1 0 115 1 1.05 0.95; 3 1 10 2 0 0 1 1 0 115 1 1.05 0.95;
+ 4 1 15 3 0 0 1 1 0 115 1 1.05 0.95; 5 1 0 0 0.1 0 1 1 0 115 1 1.05 0.95];
+mpc.gen = [1 0 0 200 -200 1 100 1 300 0; 3 0 0 30 -30 1 100 1 60 0];
+mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 40 0];
+mpc.branch = [1 2 0.005 0.05 0.02 0 0 0 0 0 1; 2 3 0.01 0.08 0.02 0 0 0 0 0 1; 3 4 0.02 0.08 0.04 0 0 0 0 0 1;
+ 4 5 0.02 0.08 0.04 0 0 0 0 0 1];
+"""
+SEPARATE = "mpc.branch(2, 11) = 0;"
+HEADER = "element,p_mw,measured_p_mw,stored_kwh,in_service\n"
+BATTERY = {"batteries": "element,capacity_kwh,stored_kwh\ngen.2,50000,20000\n"}
+RAMP = {"generator_ramps": "element,ramp_mw\ngen.2,5\n"}
+FEEDER = """New Circuit.f basekv=115 mvasc3=3000 mvasc1=2500
+New Transformer.t buses=[sourcebus a] conns=[delta wye] kvs=[115 12.47] kvas=[10000 10000] xhl=7 %noloadloss=2
+New Load.a bus1=a kv=12.47 kw=2000 kvar=300
+Set VoltageBases=[115 12.47]
+CalcV
+"""
+
+
+def format_dc_line(from_bus, to_bus, p_min_mw, p_max_mw):
+    return f"mpc.dcline = [{from_bus} {to_bus} 1 0 0 0 0 1 1 {p_min_mw} {p_max_mw} -20 20 -20 20 0 0];"
+
+
+def read_grid(directory, changes, tables, has_feeder=False):
+    (directory / "case.m").write_text(CASE + changes)
+    for key, text in tables.items():
+        (directory / f"{key}.csv").write_text(text)
+    feeders = [{"feeder": "f", "bus": 4, "model": write_model(directory, "", FEEDER)}] if has_feeder else []
+    settings = {key: f"{key}.csv" for key in tables}
+    return read_grid_directory(
+        write_grid_directory(directory, "case.m", feeders, shortage={}, **settings), process_count=1
+    )
+
+
+@pytest.mark.parametrize(
+    ("changes", "tables", "rows"),
+    [
+        ("mpc.gen(2, 10) = -60;", BATTERY, "gen.2,,,0,\nbranch.2,,,,false"),
+        (SEPARATE, {}, "gen.2,0,,,"),
+        (SEPARATE, {}, "gen.2,0.05,,,"),
+        (SEPARATE + "mpc.gen(2, 10) = -60;", RAMP, "gen.2,,-30,,"),
+        (SEPARATE, RAMP, "gen.2,,55,,"),
+        (SEPARATE + "mpc.gen(2, 4) = 0.5; mpc.gen(2, 5) = -0.5;", {}, "gen.2,60,,,"),
+        (SEPARATE + format_dc_line(3, 2, 0, 80), {}, "gen.2,0,,,"),
+        (SEPARATE + format_dc_line(2, 3, 0, 80), {}, "gen.2,0,,,\ndcline.1,0,,,"),
+        (format_dc_line(3, 2, 80, 80), {}, "gen.2,,,,false\nbranch.2,,,,false"),
+    ],
+    ids=["battery", "night", "losses", "pump", "surplus", "charging", "export", "no_import", "fixed_export"],
+)
+def test_island_that_cannot_balance_is_de_energised(tmp_path, changes, tables, rows):
+    files = solve_rows(read_grid(tmp_path, changes, tables), HEADER + rows)
+    assert read_summary(files)["unserved_mw_by_cause"] == {"islanded": 25}
+    assert read_column(files, "buses", "vm_pu")[2:] == [0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("changes", "rows", "expected_mw"),
+    [
+        ("", "gen.2,10,,,", 15.1),
+        ("mpc.gen(2, 10) = 20;", "gen.2,60,,,", 0),
+        (format_dc_line(3, 2, 80, 80), "gen.2,60,,,", 0),
+        (format_dc_line(2, 3, 0, 20), "gen.2,0,,,", 5.1),
+    ],
+    ids=["deficit", "minimum_output", "stopped_export", "import"],
+)
+def test_island_that_can_balance_sheds_only_its_deficit(tmp_path, changes, rows, expected_mw):
+    summary = read_summary(solve_rows(read_grid(tmp_path, SEPARATE + changes, {}), HEADER + rows))
+    assert summary["unserved_mw"] == pytest.approx(expected_mw, abs=0.1)
+    assert "islanded" not in summary["unserved_mw_by_cause"]
+
+
+def test_feeder_is_shed_with_the_island_of_an_empty_battery(tmp_path):
+    grid = read_grid(tmp_path, SEPARATE + "mpc.gen(2, 10) = -60;", BATTERY, has_feeder=True)
+    assert read_summary(solve_rows(grid, HEADER + "gen.2,,,0,"))["unserved_mw_by_cause"] == {"islanded": 27}
+
+
+@mark_known_failure("the rule does not know what an island's feeders can draw", SolveError)
+@pytest.mark.parametrize(("tables", "rows"), [(RAMP, "gen.2,,55,,"), ({}, "gen.2,0.15,,,")], ids=["surplus", "losses"])
+def test_island_that_its_feeder_cannot_balance_is_de_energised(tmp_path, tables, rows):
+    files = solve_rows(read_grid(tmp_path, SEPARATE, tables, has_feeder=True), HEADER + rows)
+    assert read_summary(files)["unserved_mw_by_cause"] == {"islanded": 27}
+
+
+def test_main_network_is_never_de_energised(tmp_path):
+    with pytest.raises(SolveError, match="infeasible"):
+        solve_rows(read_grid(tmp_path, SEPARATE + "mpc.gen(1, 10) = 200;", {}))
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_island_is_de_energised_exactly_if_the_solver_cannot_serve_it(tmp_path, monkeypatch, seed):
+    rng = np.random.default_rng(seed)
+    p_min_mw, p_max_mw = np.sort(rng.choice([-20, -1, 0, 0.05, 0.3, 10, 24, 28, 60], 2, replace=False))
+    q_mvar, cable_pu = rng.choice([1, 5, 30]), rng.choice([0.0, 0.04, 0.3])
+    changes = f"mpc.gen(2, 4) = {q_mvar}; mpc.gen(2, 5) = -{q_mvar}; mpc.branch(3, 5) = {cable_pu};"
+    changes += f"mpc.gen(2, 9) = {max(p_max_mw, 0.05)}; mpc.gen(2, 10) = {p_min_mw};"
+    grid = read_grid(tmp_path, SEPARATE + changes, {})
+    is_de_energised = read_column(solve_rows(grid), "buses", "vm_pu")[2] == 0
+    monkeypatch.setattr(case_forecast, "select_shutdowns", lambda *_: None)
+    if is_de_energised:
+        with pytest.raises(SolveError):
+            solve_rows(grid)
