@@ -11,7 +11,7 @@ from tdopf.api.types import Case, GridPolicy
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.etcd.versions import EtcdVersion
-from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
+from tdopf.formats.grid.model_blobs import FIRST_BUNDLE_VERSION
 from testbed.cluster import start_cluster, wait_until
 from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
@@ -63,7 +63,7 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         assert replay.compare_with(stored).objective_change == replay.summary.objective - stored.summary.objective
 
         assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
-        is_outdated = archive_path.name != f"version-{MODEL_FORMAT_VERSION}.tar.xz"
+        is_outdated = archive_path.name < f"version-{FIRST_BUNDLE_VERSION}.tar.xz"
         assert count_warnings(client, f"grid {GRID_NAME} was imported") == is_outdated
         (etcd_version,) = {node.details["version"] for node in client.get_health().nodes if node.role == "etcd"}
         assert count_warnings(client, f"etcd {etcd_version} ") != EtcdVersion.parse(etcd_version).is_supported

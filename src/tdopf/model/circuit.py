@@ -90,6 +90,22 @@ class AdmittanceElements:
 
 
 @dataclass(frozen=True, slots=True)
+class Connections:
+    """What conducts within admittance elements, which their matrices do not tell from stray admittances.
+
+    A vertex is a node, ``GROUND``, or below that a point within an element, such as the end of an open conductor.
+    """
+
+    conductor: IndexArray  # [conductor, 2]: the vertices of each line conductor, reactor, capacitor or Rneut.
+    conductor_element: IndexArray
+    coil: IndexArray  # [coil, 2], sorted by element, winding and phase.
+    coil_element: IndexArray
+    primary_distance: IndexArray  # A coil's index less that of the coil of winding 1 on the same core.
+    rated_kv: FloatArray
+    rated_kva: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
 class Loads:
     """OpenDSS loads. A load's ports share its nominal power equally."""
 
@@ -146,7 +162,7 @@ class VoltageLimits:
 
 @dataclass(frozen=True, slots=True)
 class Regulator:
-    """A transformer under a RegControl. Its setting is the tap ratio of winding 2."""
+    """A transformer under a RegControl. Its setting is the tap ratio of ``winding``."""
 
     element_index: int  # In AdmittanceElements.
     tap: float  # As imported.
@@ -156,9 +172,10 @@ class Regulator:
     winding_port: IndexArray  # [phase, 2]: the terminals of winding 2.
     admittance_terms: ComplexArray  # [3, node, node]: the admittance is the sum of terms[k] / tap ** k.
     rated_terms: ComplexArray  # [3, rated current, node]: the same for the element's rows of RatedCurrents.admittance.
-    is_locked: bool = False  # Never optimized: MaxTapChange is 0.
-    # (winding, imported tap) of each winding other than 2 that a RegControl moves. None in a model before version 3.
+    is_locked: bool = False  # Never optimized: MaxTapChange is 0, or ``winding`` is not 2.
+    # (winding, imported tap) of each other winding that a RegControl moves. None in a model before version 3.
     other_taps: tuple[tuple[int, float], ...] | None = None
+    winding: int = 2  # Or, if no RegControl moves that, the first that one moves. Always 2 in a model before version 6.
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from tdopf.model.arrays import BoolArray, FloatArray, NameArray
-from tdopf.model.circuit import AdmittanceElements, Circuit, Lines, Nodes, VoltageLimits
+from tdopf.model.circuit import AdmittanceElements, Circuit, Connections, Lines, Nodes, VoltageLimits
 from tdopf.model.control_costs import ControlCosts
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.security import SecurityPolicy
@@ -46,6 +46,8 @@ class FeederConditions:
     device_operation_cost: float = 0.0  # $/h per tap or capacitor step.
     der_discharge_premium_per_mwh: FloatArray | None = None  # It adds to der_cost_per_mwh above 0 MW.
     der_min_stored_kwh: FloatArray | None = None  # It replaces Ders.reserve_kwh, and is at least that.
+    # Per device, the setting to which a fixed capacitor returns after its in_service row; NaN for the others.
+    device_resume_setting: FloatArray | None = None
 
     def shed_load(self, fraction: float) -> "FeederConditions":
         """Return the conditions with the loads that are served at ``FeederSolution.shed_fraction``."""
@@ -62,10 +64,11 @@ class DormantPart:
     nodes: Nodes
     lines: Lines
     elements: AdmittanceElements
-    voltage_limits: VoltageLimits
+    voltage_limits: VoltageLimits  # From version 6, they only mark the phases, and give each bus its voltage levels.
     first_element: int  # The circuit's elements from this index on stand for parked devices.
     conditions: FeederConditions  # Of the whole feeder.
     unparked_circuit: Circuit | None  # The whole feeder's loads, DERs and devices, if the circuit has parked ones.
+    stub_count: int = 0  # The first of ``elements`` are lines that are open at their other end.
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +76,10 @@ class Switching:
     closing_commands: dict[str, tuple[str, ...]]  # For each line and uncontrolled capacitor that is open in the model.
     closing_problems: dict[str, str]  # For each that a forecast cannot close.
     dormant: DormantPart | None = None
+    connections: Connections | None = None  # Of the whole feeder's elements. None in a model before version 6.
+    stub_names: tuple[str, ...] = ()  # The open elements that keep an admittance, such as a cable with one closed end.
+    # The lines that carry only a neutral in the model's own circuit. The dormant part has them with all conductors.
+    bridge_names: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +91,7 @@ class Topology:
     is_parked_der: BoolArray
     closed_names: tuple[str, ...]  # Those that are open in the model.
     absent_names: NameArray  # The branches that are open or de-energised.
+    dead_node_names: tuple[str, ...] = ()  # The de-energised conductors of the lines that still carry a neutral.
 
 
 @dataclass(frozen=True, slots=True)

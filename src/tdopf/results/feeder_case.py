@@ -11,6 +11,7 @@ from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions, GridSettings
 from tdopf.model.result import Columns, Tables
 from tdopf.model.result_tables import DERS, DEVICES
+from tdopf.model.switched_feeder import has_connections
 from tdopf.model.switching import SwitchStates, list_switch_states, switch_feeder
 from tdopf.results.head_measurement import compute_load_scale, estimate_der_outputs, scale_consuming_loads
 from tdopf.verification.power_flow import analyze_jacobian
@@ -38,8 +39,12 @@ class FeederCase:
 
 
 def list_case_states(feeder: Feeder, overrides: FeederOverrides) -> SwitchStates:
-    """A feeder that is out of service keeps the model's switch states."""
-    return list_switch_states(feeder, overrides.limit_rows) if overrides.in_service else ()
+    """A feeder that its own row takes out of service keeps the model's switch states.
+
+    An islanded one follows its rows, since they decide its unserved load; but not in a model before version 6.
+    """
+    is_switched = overrides.in_service or ("is_islanded" in overrides.columns and has_connections(feeder))
+    return list_switch_states(feeder, overrides.limit_rows) if is_switched else ()
 
 
 def prepare_feeder(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> FeederCase:

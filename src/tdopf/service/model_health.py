@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.reimports import read_reimports
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
+from tdopf.formats.grid.model_blobs import FIRST_BUNDLE_VERSION
 
 _MAX_PROBLEM_LENGTH = 1000
 
@@ -22,7 +22,7 @@ async def check_models(etcd: EtcdClient, grids: Sequence[GridRecord]) -> tuple[l
             )
         elif claim:
             warnings.append(f"grid {grid.name} is being imported again, after an upgrade of tdopf")
-        elif grid.model.blob_format_version < MODEL_FORMAT_VERSION:
+        elif grid.model.blob_format_version < FIRST_BUNDLE_VERSION:
             warnings.append(
                 f"grid {grid.name} was imported by an earlier tdopf version, which may have misread its model, "
                 "and its forecasts are refused if that shows: add it again with `tdopf grid add`"

@@ -172,7 +172,7 @@ def test_devices_keep_the_settings_that_their_controls_choose():
 def test_regulator_on_another_winding_cannot_move(tmp_path):
     control = "New RegControl.t transformer=t winding=2 tapwinding=1 vreg=120 band=20 ptratio=2.3"
     (regulator,) = import_in_process(write_model(tmp_path, TRANSFORMER + control)).circuit.regulators
-    assert regulator.tap_min == regulator.tap == regulator.tap_max
+    assert regulator.is_locked and regulator.winding == 1
 
 
 @pytest.mark.parametrize("name", ["transformers", "regulators", "open_delta", "neutrals"])

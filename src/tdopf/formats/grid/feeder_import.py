@@ -152,4 +152,6 @@ def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit", scr
     feeder = Feeder(
         parameters.name, parameters.bus_number, parameters.source_ratio, circuit, conditions, imported.switching
     )
-    return store_dormant_part(feeder, imported.circuit, imported.switching) if imported.whole else feeder
+    if not imported.whole:
+        return feeder
+    return store_dormant_part(feeder, imported.circuit, imported.switching, imported.dormant_stub_count)

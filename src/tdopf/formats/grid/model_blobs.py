@@ -11,7 +11,8 @@ from tdopf.model.grid import Feeder, Grid, GridHeader
 
 T = TypeVar("T")
 
-MODEL_FORMAT_VERSION = 5
+MODEL_FORMAT_VERSION = 6
+FIRST_BUNDLE_VERSION = 5  # From it on, the cluster keeps the bundle of a model, and so can import it again.
 
 # A blob is its magic bytes, one version byte and a MessagePack value.
 _FEEDER_MAGIC = b"TDOPFFDR"

@@ -24,10 +24,9 @@ class Coils(NamedTuple):
     """Sorted by element, winding and phase."""
 
     conductor: IntegerArray  # [coil, 2]: the conductor index of each end.
-    primary_conductor: IntegerArray  # [coil, 2]: the same for the coil of winding 1 on the same core.
+    primary_distance: IntegerArray  # As in Connections.
     winding: IntegerArray  # From 0.
     rated_kv: FloatArray
-    primary_kv: FloatArray
     rated_kva: FloatArray
     max_amps: FloatArray  # Infinite if unlimited, or if the coil's current is that of a rated conductor.
 
@@ -60,11 +59,8 @@ def read_coils(batch: Batch, conductor_count: IndexArray, first_conductor: int) 
     rated_kv = np.where(is_series, np.where(series_kv == 0, _MIN_SERIES_FRACTION * kv[own], series_kv), kv[own])
     rated_kv = rated_kv / np.where(~is_delta & np.isin(phases, (2, 3)), np.sqrt(3), 1.0)
     amps = batch.get_floats("normhkva")[element] / kva[primary] * kva[own] / (phases * rated_kv)
-    primary_coil = np.arange(len(element)) - winding * phases
     max_amps = np.where(is_delta & (amps > 0), amps, np.inf)
-    return Coils(
-        conductor, conductor[primary_coil], winding, rated_kv, rated_kv[primary_coil], kva[own] / phases, max_amps
-    )
+    return Coils(conductor, winding * phases, winding, rated_kv, kva[own] / phases, max_amps)
 
 
 def _read_closed_admittance(engine: Engine, transformer: Batch, winding_count: int) -> tuple[ComplexArray, BoolArray]:

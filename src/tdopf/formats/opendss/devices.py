@@ -15,6 +15,7 @@ from tdopf.model.conditions import is_whole_position
 from tdopf.model.errors import InputError
 
 _DEVICE_CLASSES = ("transformer", "capacitor")
+_OPTIMIZED_WINDING = 2
 _SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
 _ROUNDED_TAP_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
 
@@ -48,16 +49,18 @@ def _read_admittances(engine: Engine, devices: dict[str, Batch], node_map: NodeM
     }
 
 
-def _list_sample_commands(name: str, device: Batch) -> list[list[str]]:
+def _list_sample_commands(name: str, device: Batch, winding: int) -> list[list[str]]:
     if device.class_name == "capacitor":
         (step_count,) = device.get_integers("numsteps")
         return [format_capacitor_commands(name, count, step_count) for count in range(step_count + 1)]
-    return [[format_tap_command(name, tap)] for tap in _SAMPLE_TAPS]
+    return [[format_tap_command(name, tap, winding)] for tap in _SAMPLE_TAPS]
 
 
-def _sample_admittances(engine: Engine, devices: dict[str, Batch], node_map: NodeMap) -> dict[str, ComplexArray]:
+def _sample_admittances(
+    engine: Engine, devices: dict[str, Batch], windings: dict[str, list[int]], node_map: NodeMap
+) -> dict[str, ComplexArray]:
     """Return the engine's matrix for each of ``_SAMPLE_TAPS`` or each count of closed steps."""
-    commands = {name: _list_sample_commands(name, device) for name, device in devices.items()}
+    commands = {name: _list_sample_commands(name, device, windings[name][0]) for name, device in devices.items()}
     samples: dict[str, list[ComplexArray]] = {name: [] for name in devices}
     for sample_index in range(max(map(len, commands.values()), default=0)):
         names = [name for name in devices if sample_index < len(commands[name])]
@@ -79,10 +82,21 @@ def _read_winding_ports(device: Batch, node_map: NodeMap) -> IndexArray:
     return np.column_stack([nodes[:phase_count], np.roll(nodes[: max(phase_count, 3)], -1)[:phase_count]])
 
 
-def _read_setting(device: Batch) -> float:
+def _read_setting(device: Batch, winding: int) -> float:
     if device.class_name != "capacitor":
-        return float(device.get_float_arrays("taps")[1])
+        return float(device.get_float_arrays("taps")[winding - 1])
     return 0 if is_terminal_open(device.handles[0], 1) else int(np.count_nonzero(device.get_integer_arrays("states")))
+
+
+def _list_tap_windings(engine: Engine, devices: dict[str, Batch]) -> dict[str, list[int]]:
+    """Return the windings that each device's RegControls move, with that of its setting first; [0] for a capacitor."""
+    controls = engine.get_batch("regcontrol")
+    pairs = set(zip(controls.get_references("transformer"), controls.get_integers("tapwinding").tolist(), strict=True))
+    ordered = sorted(pairs, key=lambda pair: (pair[1] != _OPTIMIZED_WINDING, pair[1]))
+    return {
+        name: [winding for handle, winding in ordered if handle in device.handles] or [0]
+        for name, device in devices.items()
+    }
 
 
 def _find_locked_transformers(engine: Engine) -> set[Handle]:
@@ -137,15 +151,14 @@ def read_devices(
         for index, name in enumerate(batch.get_names())
         if name in element_index
     }
-    controls = engine.get_batch("regcontrol")
-    tap_windings = list(zip(controls.get_references("transformer"), controls.get_integers("tapwinding"), strict=True))
+    windings = _list_tap_windings(engine, devices)
     imported = {
-        name: (_read_setting(devices[name]), rows)
+        name: (_read_setting(devices[name], windings[name][0]), rows)
         for name, rows in _read_admittances(engine, devices, node_map).items()
     }
     locked, dead_times = _find_locked_transformers(engine), _read_dead_times(engine)
     regulators, capacitors = [], []
-    for name, samples in _sample_admittances(engine, devices, node_map).items():
+    for name, samples in _sample_admittances(engine, devices, windings, node_map).items():
         device, (setting, admittance) = devices[name], imported[name]
         (handle,) = device.handles
         if device.class_name == "capacitor":
@@ -155,7 +168,8 @@ def read_devices(
             samples = samples[:1] if name in isolated_names else samples
             capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples, dead_times[handle]))
             continue
-        engine.run_command(format_tap_command(name, setting))  # This also selects winding 2 for the tap range.
+        winding, *other_windings = windings[name]
+        engine.run_command(format_tap_command(name, setting, winding))  # This also selects it for the tap range.
         tap_min, tap_max = float(device.get_floats("mintap")[0]), float(device.get_floats("maxtap")[0])
         tap_count = int(device.get_integers("numtaps")[0])
         if not (0 < tap_min <= tap_max and tap_count > 0):
@@ -163,13 +177,10 @@ def read_devices(
         tap_step = (tap_max - tap_min) / tap_count or 1.0
         tap_min, tap_max = _align_tap_range(setting, tap_min, tap_max, tap_step)
         terms = np.tensordot(np.linalg.inv(np.vander(1 / _SAMPLE_TAPS, increasing=True)), samples, 1)
-        windings = {int(winding) for handle, winding in tap_windings if handle == device.handles[0]}
-        if 2 not in windings:
-            tap_min = tap_max = setting
         ports = _read_winding_ports(device, node_map)
         node_terms, rated_terms = np.split(terms, [terms.shape[2]], axis=1)
         taps = device.get_float_arrays("taps")
-        other_taps = tuple((winding, float(taps[winding - 1])) for winding in sorted(windings - {2}))
+        other_taps = tuple((other, float(taps[other - 1])) for other in other_windings)
         regulators.append(
             Regulator(
                 element_index[name],
@@ -180,8 +191,9 @@ def read_devices(
                 ports,
                 node_terms,
                 rated_terms,
-                handle in locked,
+                handle in locked or winding != _OPTIMIZED_WINDING,
                 other_taps,
+                winding,
             )
         )
     return tuple(regulators), tuple(capacitors)

@@ -16,6 +16,7 @@ from tdopf.formats.opendss.setpoints import (
     SOLVE_WITHOUT_CONTROLS,
     format_capacitor_commands,
     format_constant_power,
+    format_dead_conductor_reactors,
     format_power_command,
     format_tap_command,
 )
@@ -25,6 +26,7 @@ from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
 from tdopf.formats.text import decode_text
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Loads, Nodes
+from tdopf.model.circuit_parts import list_bus_names
 from tdopf.model.conditions import get_device_names, get_device_settings
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
@@ -146,6 +148,12 @@ def _format_topology(feeder: Feeder) -> Iterator[str]:
         yield from feeder.switching.closing_commands[name] if feeder.switching else ()
     names = np.append(topology.absent_names, feeder.circuit.ders.name[topology.is_parked_der])
     yield from (f"disable {quote_text(name.decode())}" for name in names.tolist())
+    yield from format_dead_conductor_reactors(topology.dead_node_names).values()
+    if topology.closed_names:  # The model computed its voltage bases while some buses were de-energised or absent.
+        nodes = feeder.circuit.nodes
+        yield "makebuslist"
+        for bus, base_kv in dict(zip(list_bus_names(nodes).tolist(), nodes.base_kv.tolist(), strict=True)).items():
+            yield f"setkvbase bus={quote_text(bus.decode())} kvln={base_kv!r}"
 
 
 def _format_cvr_factors(loads: Loads) -> Iterator[str]:
@@ -160,8 +168,8 @@ def _format_devices(circuit: Circuit, device_setting: FloatArray) -> Iterator[st
         (name.decode(), setting)
         for name, setting in zip(get_device_names(circuit), device_setting.tolist(), strict=True)
     ]
-    for name, tap in settings[: len(circuit.regulators)]:
-        yield format_tap_command(name, tap)
+    for (name, tap), regulator in zip(settings, circuit.regulators, strict=False):
+        yield format_tap_command(name, tap, regulator.winding)
     for (name, count), capacitor in zip(settings[len(circuit.regulators) :], circuit.capacitors, strict=True):
         yield from format_capacitor_commands(name, round(count), len(capacitor.admittance_by_setting) - 1)
 

@@ -6,11 +6,10 @@ import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch
-from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, compute_offsets, encode_names, expand_counts
+from tdopf.model.arrays import FloatArray, IndexArray, compute_offsets, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Loads
 
 VARIABLE_STATUS = 0  # A value of the property "status".
-_MAX_NEUTRAL_VOLTAGE_PU = 0.1  # At no load.
 
 
 class LoadData(NamedTuple):
@@ -35,14 +34,6 @@ def read_ports(batch: Batch, node_map: NodeMap) -> IndexArray:
     conductors = compute_offsets(conductor_count)[owner, None] + np.column_stack([phase, second])
     port = node_map.index[batch.get_nodes()[conductors]]
     return np.where(port[:, :1] == GROUND, port[:, ::-1], port)
-
-
-def list_grounding_ports(loads: Batch, node_map: NodeMap, no_load_pu: ComplexArray) -> IndexArray:
-    """Return the ports of the single-phase, constant-impedance loads between a neutral and ground."""
-    is_impedance = (loads.get_integers("model") == 2) & (np.hypot(loads.get_floats("kw"), loads.get_floats("kvar")) > 0)
-    port = read_ports(loads.select_objects(is_impedance & (loads.get_integers("phases") == 1)), node_map)
-    is_neutral = (port[:, 0] != GROUND) & (np.abs(no_load_pu[port[:, 0]]) < _MAX_NEUTRAL_VOLTAGE_PU)
-    return port[is_neutral & (port[:, 1] == GROUND)]
 
 
 def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float, open_names: tuple[str, ...]) -> LoadData:

@@ -8,14 +8,14 @@ from dataclasses import replace
 
 import numpy as np
 
+from tdopf.formats.opendss.connections import build_connections
 from tdopf.formats.opendss.engine import Engine
-from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS, Primitives
 from tdopf.formats.opendss.reference import solve_no_load
 from tdopf.model.arrays import BoolArray, ComplexArray, IndexArray
 from tdopf.model.circuit import GROUND
+from tdopf.model.grounding import compute_centring_siemens, compute_floating_mode, find_floating_nodes
 
-_CENTRING_ADMITTANCE_PU = 1e-3  # On a coil's rating: far above ppm_antifloat, and too small to change its voltage.
 _MAX_NEUTRAL_FRACTION = 0.1  # Of the voltage across a capacitor.
 
 
@@ -23,18 +23,18 @@ def compute_no_load_volts(
     engine: Engine, primitives: Primitives, bus_index: IndexArray, source_ports: IndexArray
 ) -> ComplexArray:
     """Return the node volts without loads and DERs, and with only those shunt capacitors that ground a section."""
-
-    def find_floating_nodes(network: Primitives) -> BoolArray:
-        mode_kv = compute_floating_mode(network, len(bus_index), source_ports.astype(np.int64))
-        return find_floating_ports(mode_kv, list_ground_ports(np.arange(len(mode_kv))))
-
     volts = solve_no_load(engine)
     is_shunt = _find_shunt_capacitor_conductors(primitives, bus_index)
-    is_floating = find_floating_nodes(replace(primitives, is_switched_off=primitives.is_switched_off | is_shunt))
+    connections = build_connections(replace(primitives, is_switched_off=primitives.is_switched_off | is_shunt))
+    is_floating = find_floating_nodes(compute_floating_mode(connections, len(bus_index), source_ports))
     if not is_floating.any():
         return volts
     shunts = _list_grounding_capacitors(primitives, is_shunt, is_floating, np.append(volts, 0))
-    shunts += _list_centring_shunts(primitives, bus_index, find_floating_nodes(primitives))
+    is_floating = find_floating_nodes(
+        compute_floating_mode(build_connections(primitives), len(bus_index), source_ports)
+    )
+    siemens = compute_centring_siemens(connections, bus_index, is_floating)
+    shunts += [(node, GROUND, siemens[node]) for node in np.flatnonzero(siemens).tolist()]
     return solve_no_load(engine, shunts) if shunts else volts
 
 
@@ -57,17 +57,3 @@ def _list_grounding_capacitors(
     is_kept = is_floating[first] & ~is_floating[second] & is_neutral
     siemens = -primitives.siemens[is_entry]
     return list(zip(first[is_kept].tolist(), second[is_kept].tolist(), siemens[is_kept].tolist(), strict=True))
-
-
-def _list_centring_shunts(
-    primitives: Primitives, bus_index: IndexArray, is_floating: BoolArray
-) -> list[tuple[int, int, complex]]:
-    """Return equal conductances to ground for each bus at which coils end on three or more floating nodes."""
-    coils = primitives.coils
-    node = primitives.node[coils.conductor].ravel()
-    coil_siemens = (coils.rated_kva / (1e3 * coils.rated_kv**2)).repeat(2)
-    bus_siemens = np.full(bus_index.max() + 1, np.inf)
-    np.minimum.at(bus_siemens, bus_index[node[is_floating[node]]], coil_siemens[is_floating[node]])
-    node = np.unique(node[is_floating[node]])
-    node = node[np.bincount(bus_index[node])[bus_index[node]] >= 3]
-    return [(index, GROUND, _CENTRING_ADMITTANCE_PU * bus_siemens[bus_index[index]]) for index in node.tolist()]

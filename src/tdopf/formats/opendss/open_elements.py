@@ -46,14 +46,12 @@ def _format_closing_commands(name: str, terminal_count: int, open_step_count: in
     return (f"enable {name}", *(f"close {name} {terminal + 1}" for terminal in range(terminal_count)), *steps)
 
 
-def close_open_elements(engine: Engine, switching: Switching) -> None:
-    """Close them all, and compute the voltage bases. A capacitor that was disabled gets no control."""
+def close_elements(engine: Engine, closing_commands: dict[str, tuple[str, ...]]) -> None:
+    """Close those that the engine has. A capacitor that was disabled gets no control."""
     controls = engine.get_batch("capcontrol")
     names = Batch("capacitor", controls.get_references("capacitor")).get_names()
-    is_unused = np.array([name in switching.closing_commands for name in names], np.bool_)
+    is_unused = np.array([name in closing_commands for name in names], np.bool_)
     engine.set_enabled(controls.select_objects(is_unused), False)
-    for commands in switching.closing_commands.values():
-        for command in commands:
+    for name, commands in closing_commands.items():
+        for command in commands if engine.find_element(name) else ():
             engine.run_command(command)
-    engine.run_command("calcvoltagebases")
-    engine.build_admittances()

@@ -9,7 +9,6 @@ from tdopf.formats.opendss.ders import DER_KINDS, INVERTER_GENERATOR_MODEL, find
 from tdopf.formats.opendss.devices import select_controlled
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
-from tdopf.formats.opendss.grounding import find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.open_loads import list_open_loads
 from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS
 from tdopf.formats.opendss.script import Script
@@ -26,6 +25,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray, compute_offsets
 from tdopf.model.circuit import GROUND, Circuit, Lines
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
+from tdopf.model.grounding import find_floating_nodes
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.power_flow import solve_power_flow
 
@@ -147,7 +147,7 @@ def _remove_common_modes(correction_pu: ComplexArray, base_kv: FloatArray, mode_
     Only stray admittances fix that mean. The engine's rounding error in it is 1e-16 times the ratio of the group's line
     admittances to them, which has no upper bound.
     """
-    node = np.flatnonzero(find_floating_ports(np.append(mode_kv, 0), list_ground_ports(np.arange(len(mode_kv)))))
+    node = np.flatnonzero(find_floating_nodes(mode_kv))
     _, group, count = np.unique(mode_kv[node], return_inverse=True, return_counts=True)
     sum_kv, remainder_pu = np.zeros(len(count), np.complex128), correction_pu.copy()
     np.add.at(sum_kv, group, correction_pu[node] * base_kv[node])

@@ -2,12 +2,13 @@
 
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 
+from tdopf.formats.opendss.de_energised_devices import hold_de_energised_devices
 from tdopf.formats.opendss.engine import Batch, Engine, EngineError
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.open_loads import disable_open_loads
@@ -23,6 +24,7 @@ from tdopf.model.errors import InputError
 _CONTROL_ITERATIONS_EXCEEDED = 485
 # An ExpControl with PreferQ overwrites the first when it curtails, and a StorageController the second with its default.
 _OVERWRITTEN_LIMITS = (("pvsystem", "%pmpp"), ("storage", "%reserve"))
+_NETWORK_COMMANDS = ("solve", "calcvoltagebases", "makebuslist", "setkvbase")
 _CONTROL_COMMAND = re.compile(r"solve|\w+ \W?storagecontroller\.")
 
 
@@ -32,7 +34,7 @@ def run_command(engine: Engine, command: str) -> bool:
     capacitor_states = read_capacitor_states(engine) if command.startswith("solve") else {}
     has_settled = True
     if command.startswith(("solve", "allocateloads")) and engine.has_circuit():
-        with disable_open_loads(engine), disable_protection(engine):
+        with hold_de_energised_devices(engine), disable_open_loads(engine), disable_protection(engine):
             try:
                 engine.run_command(command)
             except EngineError as error:
@@ -89,14 +91,21 @@ def _run_model_command(engine: Engine, script: Script, command: str) -> None:
 
 
 @contextmanager
-def compile_script(script: Script, path: str) -> Iterator[Engine]:
-    """Yield an engine that has run ``script``. Every error in the block becomes an ``InputError`` naming ``path``."""
+def compile_script(
+    script: Script, path: str, prepare_network: Callable[[Engine], None] | None = None
+) -> Iterator[Engine]:
+    """Yield an engine that has run ``script``. Every error in the block becomes an ``InputError`` naming ``path``.
+
+    ``prepare_network`` runs before each command whose effect depends on the switch states.
+    """
     with tempfile.TemporaryDirectory() as scratch_directory, Engine() as engine:
         script.write_data_files(Path(scratch_directory))
         engine.set_data_directory(scratch_directory)
         commands = resolve_terminals(script, Path(scratch_directory))
         for command, (source_path, line_number) in zip(commands, script.origins, strict=True):
             try:
+                if prepare_network and command.startswith(_NETWORK_COMMANDS) and engine.has_circuit():
+                    prepare_network(engine)
                 _run_model_command(engine, script, command)
             except InputError as error:
                 raise InputError(*(f"{source_path}, line {line_number}: {text}" for text in error.problems)) from error

@@ -1,5 +1,7 @@
 """OpenDSS commands that apply device settings."""
 
+from collections.abc import Sequence
+
 from tdopf.formats.opendss.syntax import quote_text
 
 # The engine's default of 15 iterations is too few for large feeders, and it reports no error when they run out.
@@ -7,6 +9,7 @@ SOLVE_AS_WRITTEN = "solve maxiterations=200 maxcontroliter=100"
 SOLVE_WITHOUT_CONTROLS = "solve controlmode=off loadmodel=powerflow algorithm=normal tolerance=1e-10 maxiterations=200"
 # The equivalent of Set LoadModel=admittance that leaves the DERs at constant power.
 CONSTANT_IMPEDANCE_LOADS = "batchedit load..* model=2"
+_DEAD_CONDUCTOR_OHMS = 1e7  # To ground.
 
 
 def format_constant_power(class_name: str) -> str:
@@ -17,6 +20,12 @@ def format_constant_power(class_name: str) -> str:
         "storage": "limitcurrent=no dispmode=external",
     }
     return f"batchedit {class_name}..* model=1 vminpu=0.01 vmaxpu=100 {options[class_name]}"
+
+
+def format_dead_conductor_reactors(node_names: Sequence[str]) -> dict[str, str]:
+    """Return, by name, the definition of a reactor for each node. A conductor without capacitance needs one."""
+    nodes = {f"reactor.tdopf_dead_{number}": quote_text(name) for number, name in enumerate(node_names, 1)}
+    return {name: f"new {name} phases=1 bus1={node} r={_DEAD_CONDUCTOR_OHMS} x=0" for name, node in nodes.items()}
 
 
 def format_power_command(name: str, kw: float, kvar: float) -> str:

@@ -13,6 +13,8 @@ from tdopf.formats.opendss.primitives import Primitives
 from tdopf.model.arrays import IndexArray, compute_offsets
 from tdopf.model.circuit import GROUND
 
+_RANK_TOLERANCE = 1e-14  # Relative. A conductor without capacitance has a singular matrix.
+
 
 def find_star_points(capacitors: Batch, primitives: Primitives, others: list[Batch]) -> IndexArray:
     """Return each node that joins all phases of terminal 2 of some of ``capacitors``, and nothing else.
@@ -45,8 +47,9 @@ def eliminate_star_points(primitives: Primitives, node_map: NodeMap) -> Primitiv
     for element in np.intersect1d(primitives.element[is_star], primitives.element[is_kept]).tolist():
         is_own = primitives.element == element
         matrix = siemens[offset[element] : offset[element + 1]].reshape(is_own.sum(), -1)
+        min_pivot = _RANK_TOLERANCE * np.abs(matrix).max()
         for node in np.unique(primitives.node[is_own & is_star]):
             star = (primitives.node[is_own] == node).astype(float)
-            if pivot := star @ matrix @ star:
+            if abs(pivot := star @ matrix @ star) > min_pivot:
                 matrix -= np.outer(matrix @ star, star @ matrix) / pivot
     return replace(primitives, siemens=siemens)

@@ -8,7 +8,7 @@ from tdopf.formats.opendss.primitives import TRANSFORMER_CLASSES
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.syntax import parse_parameters
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, NameArray
-from tdopf.model.circuit import GROUND, Nodes
+from tdopf.model.circuit import GROUND
 
 _FITTING_RANGE_PU = (0.75, 1.4)  # Of a no-load voltage, with room for regulators in series.
 _LISTED_BASE_TOLERANCE = 0.1
@@ -86,9 +86,8 @@ def infer_voltage_bases(
     return section_kv[section]
 
 
-def adopt_voltage_bases(known: Nodes, bus_names: NameArray, section: IndexArray, base_kv: FloatArray) -> FloatArray:
-    """Return, per node, the base of its bus in ``known``, else that of such a bus in its section, else ``base_kv``."""
-    kv_by_bus = dict(zip(np.strings.rpartition(known.name, b".")[0].tolist(), known.base_kv.tolist(), strict=True))
+def adopt_voltage_bases(kv_by_bus: dict[bytes, float], bus_names: NameArray, section: IndexArray) -> FloatArray:
+    """Return, per node, the base of its bus in ``kv_by_bus``, else that of such a bus in its section, else 0."""
     known_kv, section_kv = np.array([kv_by_bus.get(name, 0.0) for name in bus_names.tolist()]), np.zeros(len(section))
     np.maximum.at(section_kv, section, known_kv)
-    return np.select([known_kv > 0, section_kv[section] > 0], [known_kv, section_kv[section]], base_kv)
+    return np.where(known_kv > 0, known_kv, section_kv[section])

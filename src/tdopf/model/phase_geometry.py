@@ -4,10 +4,9 @@ from itertools import combinations
 
 import numpy as np
 
-from tdopf.formats.opendss.grounding import find_floating_ports, list_ground_ports
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import Loads, Nodes, VoltageLimits
-from tdopf.verification.loads import compute_port_voltages
+from tdopf.model.circuit import Circuit, Ders, Loads, Nodes, VoltageLimits
+from tdopf.model.grounding import find_floating_nodes, list_ground_ports
 
 # At no load a phase is near 1 pu. A neutral or an open conductor is near 0, or 0.5 if back-fed between two phases.
 MIN_PHASE_VOLTAGE_PU = 0.7
@@ -15,6 +14,26 @@ _MIN_BACK_FED_VOLTAGE_PU = 0.1  # Above what coupling alone gives a loaded condu
 _MAX_WYE_VOLTAGE_PU = 1.4  # Between a phase-to-neutral voltage and a line-to-line or high-leg one.
 _NOMINAL_VOLTAGES_PU = np.array([np.sqrt(3) / 2, 1.0, 1.5, np.sqrt(3), 2.0])
 _RATING_TOLERANCE = 0.01
+MIN_DER_VOLTAGE_PU = 0.3
+
+
+def compute_port_phasors(port: IndexArray, voltage_pu: ComplexArray) -> ComplexArray:
+    return np.append(voltage_pu, 0)[port] @ np.array([1, -1], np.complex128)
+
+
+def find_limited_phases(circuit: Circuit, node_count: int) -> BoolArray:
+    """Mark the nodes that the voltage limits of ``circuit`` treat as phases, among the first ``node_count``."""
+    limits = circuit.voltage_limits
+    return np.isin(np.arange(node_count), np.append(limits.port[:, 0], limits.port[limits.nominal_pu > 1, 1]))
+
+
+def find_reversed_ders(ders: Ders, no_load_pu: ComplexArray) -> BoolArray:
+    """Mark the balanced DERs without a positive-sequence voltage."""
+    ports = ders.port[ders.offset[:-1][ders.is_balanced, None] + np.arange(3)]
+    positive_pu = compute_port_phasors(ports, no_load_pu) @ np.exp(2j * np.pi * np.arange(3) / 3) / 3
+    is_reversed = ders.is_balanced.copy()
+    is_reversed[ders.is_balanced] = np.abs(positive_pu) < MIN_DER_VOLTAGE_PU
+    return is_reversed
 
 
 class PhaseGeometry:
@@ -28,9 +47,9 @@ class PhaseGeometry:
         floating_mode_kv: FloatArray,
         coil_voltage_pu: FloatArray,
     ) -> None:
-        """``coil_voltage_pu`` is the result of ``topology.compute_coil_voltages`` on each node's base."""
+        """``coil_voltage_pu`` is the result of ``sections.compute_coil_voltages`` on each node's base."""
         self._no_load_pu = np.append(no_load_pu, 0)
-        self._is_floating = find_floating_ports(floating_mode_kv, list_ground_ports(np.arange(len(floating_mode_kv))))
+        self._is_floating = find_floating_nodes(floating_mode_kv)
         magnitude, is_grounded = np.abs(no_load_pu), ~self._is_floating[:-1]
         is_phase = magnitude > MIN_PHASE_VOLTAGE_PU
         # A 240 V winding may have the base of its 120 V halves.
@@ -50,6 +69,9 @@ class PhaseGeometry:
         self._is_phase = np.append(is_phase, False)
         self._is_phase[pairs] = True
 
+    def get_phase_mask(self) -> BoolArray:
+        return self._is_phase[:-1]
+
     def _list_phase_pairs(self, bus_index: IndexArray, is_selected: BoolArray) -> IndexArray:
         nodes_by_bus: dict[int, list[int]] = {}
         for node in np.flatnonzero(is_selected).tolist():
@@ -67,7 +89,7 @@ class PhaseGeometry:
 
         A port that is rated line to line needs two phases. With one, its other end is open, and not a neutral.
         """
-        is_back_fed = np.abs(compute_port_voltages(loads.port, voltage_pu)) > _MIN_BACK_FED_VOLTAGE_PU
+        is_back_fed = np.abs(compute_port_phasors(loads.port, voltage_pu)) > _MIN_BACK_FED_VOLTAGE_PU
         rated_pu, is_phase = loads.rated_voltage_pu.repeat(np.diff(loads.offset)), self._is_phase[loads.port]
         is_on_phase = np.where(rated_pu > _MAX_WYE_VOLTAGE_PU, is_phase.all(axis=1), is_phase.any(axis=1))
         return is_on_phase | (is_back_fed & (is_phase.any(axis=1) | (rated_pu > MIN_PHASE_VOLTAGE_PU)))
