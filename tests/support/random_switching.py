@@ -99,7 +99,8 @@ def draw_switching_case(seed):
         elif name.startswith("line.rare"):
             opening_commands[name] = draw_opening_command(name, generator)
             states |= {name: True} if generator.random() < 0.1 else {}
-            if "earth" in name and f"line.sw{name[-1]}" in opening_commands and generator.random() < 0.5:
+            is_isolated = f"line.sw{name[-1]}" in opening_commands and "swring" not in text
+            if "earth" in name and is_isolated and generator.random() < 0.5:
                 del opening_commands[name]  # The model earths the de-energised section.
                 states[name] = False
         elif name.startswith("line.fuse") and generator.random() < 0.08:
