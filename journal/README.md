@@ -88,6 +88,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A feeder's switches and head measurement](decisions/live-feeder-state.md)
 - [A battery's duty in its own feeder](decisions/local-duty.md)
 - [Outages without a power flow](decisions/outages-without-a-power-flow.md)
+- [Killing each command after each step](decisions/killed-commands.md)
 
 ### Models and files
 
@@ -221,6 +222,13 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Each change of a named token stayed in etcd's memory at the size of all tokens](bugs/token-writes-fill-etcd.md)
 - [An island that could not balance failed the whole grid](bugs/unbalanced-island-fails-grid.md)
 - [An unknown member of `mpc.reserves` was ignored silently](bugs/unknown-reserve-field-ignored.md)
+- [Three faults of a growing cluster](bugs/growth-leads.md)
+- [A repeated `renew-certificates` reported success with an etcd member stopped](bugs/interrupted-renewal-leaves-member-stopped.md)
+- [An interrupted `take-over` served an older result as fresh, or could not be repeated](bugs/interrupted-takeover.md)
+- [A killed first `cluster up` could not be repeated](bugs/killed-first-start.md)
+- [During an upgrade, a gateway of 7f6e97a7 reported a missing voter that was present](bugs/old-gateway-reports-missing-voter.md)
+- [Beside a witness, one slow disk delayed every forecast](bugs/slow-site-delays-every-forecast.md)
+- [`take-over` on a copy reported the time of the copy as the last write](bugs/takeover-of-a-copy-misstates-last-write.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -2,6 +2,7 @@
 
 import shlex
 from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -22,6 +23,7 @@ from tdopf.cli.output import json_option, print_json
 if TYPE_CHECKING:
     from tdopf.cluster.runtime.context import ClusterContext
     from tdopf.cluster.supervisor.status import ClusterStatus
+    from tdopf.cluster.supervisor.takeover import TakeoverReport
 
 _MAX_LISTED_WORKERS = 8
 
@@ -219,22 +221,35 @@ def take_over_cluster(accept_data_loss: bool, data_directory: Path, as_json: boo
     Run it on the host's own directory, as the user that runs its nodes. The host becomes a new one-machine cluster with
     the data that it has, a new certificate authority and new tokens. The former hosts can never join it.
     """
-    from datetime import UTC, datetime
-
     from tdopf.cli.terminal import show_progress
     from tdopf.cluster.supervisor import takeover
-    from tdopf.cluster.supervisor.local_cluster import read_cluster_status
+
+    def print_report(report: takeover.TakeoverReport) -> None:
+        progress.close()
+        _print_takeover(report, data_directory, as_json)
 
     if not accept_data_loss:
         raise click.UsageError("this host may lack acknowledged writes: pass --accept-data-loss to give those up")
-    with report_cluster_errors(), show_progress("Starting this host as a cluster"):
-        report = takeover.take_over_cluster(data_directory, **options)
+    with report_cluster_errors(), ExitStack() as progress:
+        progress.enter_context(show_progress("Starting this host as a cluster"))
+        takeover.take_over_cluster(data_directory, report_completion=print_report, **options)
+
+
+def _print_takeover(report: "TakeoverReport", data_directory: Path, as_json: bool) -> None:
+    from datetime import UTC, datetime
+
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status
+
     status = read_cluster_status(data_directory)
     if as_json:
         print_json({"takeover": report, "status": status})
         return
+    if report.last_write_time is None:
+        last_write = "This host has no forecast, result or change."
+    else:
+        last_write = f"This host's last write was at {datetime.fromtimestamp(report.last_write_time, UTC):%FT%TZ}."
     click.echo(
-        f"This host's last write was at {datetime.fromtimestamp(report.last_write_time, UTC):%Y-%m-%dT%H:%M:%SZ}. "
+        f"{last_write} "
         "Whatever the other hosts acknowledged without it is lost: results, forecasts, models and settings. "
         "`tdopf cluster backup` names any earlier result whose files it lacks."
     )

@@ -1,6 +1,8 @@
 """A witness holds a blob only while the other replicas cannot all hold it."""
 
+import asyncio
 import os
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -81,6 +83,17 @@ async def test_writer_waits_for_a_silent_site_once_and_then_stops_using_the_witn
     with suspend_nodes(cluster, [WITNESS]):
         await group.put(os.urandom(10), witness_delay_seconds=60)
     assert not await has_blob(context, WITNESS, await group.put(os.urandom(10), witness_delay_seconds=60))
+
+
+async def test_no_write_waits_for_a_site_that_is_known_to_be_slow(cluster, context):
+    slow_hosts = AsyncMock(return_value={cluster.config.get_node(WEST).host})
+    group = ReplicaGroup(lambda: context.config, 0, context.rpc, slow_hosts)
+    for _ in range(2):  # The late acknowledgement of the first write does not end this.
+        with suspend_nodes(cluster, [WEST]):
+            ref = await asyncio.wait_for(group.put(os.urandom(10), witness_delay_seconds=3600), 60)
+            assert await has_blob(context, WITNESS, ref)
+            assert slow_hosts.await_count
+        await wait_for_handoff(context, ref)
 
 
 async def test_old_disk_copies_a_blob_that_was_saved_again_after_its_deletion(cluster, context):

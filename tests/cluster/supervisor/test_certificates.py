@@ -66,6 +66,21 @@ def test_cluster_outlives_its_first_authority_certificate_also_with_a_host_that_
         assert get_value(cluster.get_host("d")) == b"saved"
 
 
+def test_renewal_restarts_no_member_that_the_quorum_needs(tmp_path, monkeypatch):
+    shorten_validity(monkeypatch, timedelta(days=1))
+    with start_deployment(tmp_path, "abc", 0, INFRASTRUCTURE_ROLES) as cluster:
+        monkeypatch.undo()
+        cluster.stop_node("etcd-0")
+        pids = list(map(cluster.get_pid, ("etcd-1", "etcd-2")))
+        assert "start etcd-0" in run_tdopf(
+            "cluster", "renew-certificates", "--data-dir", cluster.path, expected_status=1
+        )
+        assert list(map(cluster.get_pid, ("etcd-1", "etcd-2"))) == pids
+        cluster.start_node("etcd-0")
+        assert renew_certificates(cluster)["has_new_authority"]
+        assert set(pids).isdisjoint(map(cluster.get_pid, ("etcd-1", "etcd-2")))
+
+
 def create_directory(path):
     (directory := ClusterDirectory(path)).secrets_directory.mkdir(parents=True)
     certificates.create_authority(directory, "cluster")

@@ -23,11 +23,13 @@ from tdopf.cluster.supervisor.growth import set_host_address, set_replica_count
 from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.cluster.supervisor.operations import add_host
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
+from tdopf.cluster.supervisor.status import wait_until_ready
 from tdopf.cluster.transport.method import UnavailableError
 from tdopf.model.errors import InputError
-from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
+from testbed.cluster import INFRASTRUCTURE_ROLES, RunningCluster, start_cluster
 from testbed.deployment import RunningDeployment, create_loopback_host, start_deployment
 from testbed.network import create_network
+from testbed.service import run_tdopf
 
 
 def run_beside_writes(cluster, operation, expected_errors=()):
@@ -124,6 +126,28 @@ def test_steps_are_valid_transitions_that_end_with_the_roles_of_a_new_cluster():
         )
     with pytest.raises(InputError, match="cannot be reduced to 5"):
         plan_replica_step(config, 5)
+
+
+def test_growth_from_a_copy_of_a_host_directory_fails_while_a_storage_node_is_down(tmp_path):
+    with start_deployment(tmp_path, "abc", 0, INFRASTRUCTURE_ROLES) as cluster:
+        copy = RunningCluster(tmp_path / "copy")
+        shutil.copytree(cluster.get_host("a").path, copy.path, ignore=shutil.ignore_patterns("nodes", "*.tmp"))
+        cluster.get_host("c").stop()
+        with pytest.raises(ClusterError, match="not ready after"):
+            copy.run(lambda context: wait_until_ready(context, [context.config.get_node("storage-2")], 0.0))
+        output = run_tdopf("cluster", "set-replicas", 3, "--data-dir", copy.path, expected_status=1)
+        assert "may lack blobs: storage-2" in output
+
+
+def test_added_gateways_get_the_usual_port():
+    hosts = [layout.parse_host(f"h{index}=10.0.0.{index + 1}") for index in range(7)]
+    config = layout.plan_deployment(hosts, 1, replica_count=3, gateway_port=8443)
+    config = layout.replace_nodes(config, [replace(config.get_nodes(Role.GATEWAY)[0], port=28490)])
+    lone_config = layout.reduce_to_host(config, "h4", None, 1)
+    assert [node.port for node in lone_config.get_nodes(Role.GATEWAY)] == [8443]
+    while (updated := plan_replica_step(config, 5)) != config:
+        config = updated
+    assert [node.port for node in config.get_nodes(Role.GATEWAY)] == [28490, *[8443] * 6]
 
 
 @pytest.mark.parametrize("voter_count", [3, 5])

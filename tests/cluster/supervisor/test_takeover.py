@@ -1,14 +1,24 @@
 """The only host that is left becomes a cluster by itself."""
 
 import shutil
+import time
 
 import pytest
+from msgspec import json
+from msgspec.structs import replace
 
 from tdopf.cluster.backup.create import create_backup
 from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.catalog.evidence import advance_counter
+from tdopf.cluster.catalog.grid_store import GridStore
+from tdopf.cluster.catalog.manifests import FeederEntry, ModelManifest
+from tdopf.cluster.catalog.marks import format_retention_counter
+from tdopf.cluster.catalog.transitions import get_stale_reason
 from tdopf.cluster.etcd.wal import commit_whole_log, read_log_state
+from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
 from tdopf.cluster.supervisor.takeover import take_over_cluster
+from tdopf.cluster.supervisor.takeover_grids import inspect_grid, mark_taken_over
 from tdopf.model.errors import InputError
 from testbed.cluster import INFRASTRUCTURE_ROLES, run_in_thread, start_cluster, wait_until
 from testbed.deployment import start_deployment
@@ -89,6 +99,27 @@ def test_latest_of_a_lone_host_is_stale_until_it_publishes_because_it_may_have_m
         survivor = cluster.get_host("c")
         cluster.stop_node("storage-0")  # Host c then has every blob of the first result.
         cluster.run(publish_on_both_sides_of_the_takeover)
+
+
+def test_grid_that_is_behind_its_marks_or_lacks_a_feeder_is_reported_and_stale(tmp_path):
+    async def check_inspection(context):
+        grid = GridDriver(context)
+        blob, absent = await grid.put_text("model"), compute_blob_ref(b"absent")
+        await grid.register_model()
+        await grid.elect_leader()
+        await grid.publish_case(await grid.submit_case(0))
+        record, store = await grid.catalog.get_grid(grid.name), GridStore(context.etcd, context.blobs)
+        manifest = ModelManifest(grid.name, "model", blob, blob, 1, (FeederEntry("feeder", absent, "", "", "", 1),))
+        record = replace(record, model=replace(record.model, manifest=await context.blobs.put(json.encode(manifest))))
+        await advance_counter(context.blobs, format_retention_counter(grid.id), 5)
+
+        retention_loss, model_loss = (await inspect_grid(context, store, record)).losses
+        assert "a change of a retention period" in retention_loss and "lacks the model" in model_loss
+        acknowledged = await store.record_metadata_loss(await mark_taken_over(store, grid.id, None))
+        assert "may lack newer results" in get_stale_reason(acknowledged, acknowledged.latest.case, time.time())
+
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        cluster.run(check_inspection)
 
 
 def test_log_is_committed_up_to_a_database_that_is_ahead_of_it(tmp_path):

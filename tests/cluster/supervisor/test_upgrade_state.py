@@ -1,13 +1,25 @@
+from contextlib import aclosing, suppress
+from functools import partial
+from unittest.mock import AsyncMock
+
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.checksums import is_damaged
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.evidence import DiskEvidence
+from tdopf.cluster.etcd.member import EtcdMember
+from tdopf.cluster.etcd.membership import find_voter_id, list_members
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.etcd.process import get_data_directory
+from tdopf.cluster.etcd.rejoin import prepare_rejoin
+from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.config_exchange import send_config
 from tdopf.cluster.supervisor.messages import REQUEST_VOTE, VoteRequest
 from tdopf.cluster.transport.method import RemoteError
-from testbed.cluster import wait_until
+from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until, wait_until_async
 from testbed.deployment import start_deployment
 
 
@@ -88,3 +100,26 @@ def test_upgraded_hosts_adopt_no_configuration_from_an_earlier_release(tmp_path,
         with pytest.raises(RemoteError, match="upgrade the caller's tdopf"):
             cluster.run(lambda context: context.rpc.call(address, REQUEST_VOTE, request, timeout=60))
         assert [cluster.get_host(name).config.revision for name in "abc"] == [2] * 3
+
+
+@pytest.mark.parametrize(("peer_version", "is_tagged"), [(4, False), (5, True)])
+def test_new_machine_tags_its_voter_unless_a_host_cannot_read_that(tmp_path, monkeypatch, peer_version, is_tagged):
+    async def rejoin_as_new_machine(context):
+        node = context.config.get_node("etcd-2")
+        voter_id = find_voter_id(await list_members(context.etcd), node)
+        context.directory.machine.update_record(voter_tag=None)
+        monkeypatch.setattr(context.directory, "have_hosts_reached", lambda version: False)
+        monkeypatch.setattr(context.rpc, "gather_replies", AsyncMock(return_value={node.address: peer_version}))
+        evidence = DiskEvidence(get_data_directory(context.directory, node.name))
+        async with aclosing(EtcdMember(context, node, ProcessState(node.name), evidence, is_damaged)) as member:
+            plan = await wait_until_async(partial(try_rejoin, member, context))
+        assert ("@" in plan.peer_urls[node.name]) == is_tagged
+        assert find_voter_id(await list_members(context.etcd), node) not in (None, voter_id)
+
+    async def try_rejoin(member, context):
+        with suppress(EtcdError):  # etcd changes no member within 5 s of a peer's connection.
+            return await prepare_rejoin(member, context.config, context.rpc)
+
+    with start_deployment(tmp_path, "abc", 0, INFRASTRUCTURE_ROLES) as cluster:
+        cluster.stop_node("etcd-2")
+        cluster.get_host("c").run(rejoin_as_new_machine)

@@ -26,7 +26,8 @@ _VALIDITY_START = datetime.fromtimestamp(0, UTC)
 def create_authority(directory: ClusterDirectory, cluster_id: str) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     certificate = _sign_authority(_build_name(f"tdopf cluster {cluster_id}"), key)
-    _write_key_pair(directory.authority_certificate_path, certificate, directory.authority_key_path, key)
+    _write_key(directory.authority_key_path, key)
+    write_durably(directory.authority_certificate_path, certificate.public_bytes(serialization.Encoding.PEM))
 
 
 def _sign_authority(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
@@ -57,12 +58,18 @@ def require_authority(authority: ClusterDirectory) -> None:
 def issue_certificate(
     authority: ClusterDirectory, target: ClusterDirectory, subject: str, hostnames: Iterable[str]
 ) -> None:
-    """Write to ``target`` a new key, and a server and client certificate for ``hostnames`` and loopback."""
-    key = ec.generate_private_key(ec.SECP256R1())
+    """Write to ``target`` a server and client certificate for ``hostnames`` and loopback.
+
+    An existing key is kept, so that an interruption never leaves a certificate beside another key.
+    """
+    try:
+        key = _read_key(target.key_path)
+    except (FileNotFoundError, ValueError):
+        _write_key(target.key_path, key := ec.generate_private_key(ec.SECP256R1()))
     names = list(map(_build_alternative_name, sorted({*hostnames, *_LOOPBACK_HOSTNAMES})))
     certificate = _sign_certificate(authority, _build_name(subject), key.public_key(), names)
     write_durably(target.authority_certificate_path, authority.authority_certificate_path.read_bytes())
-    _write_key_pair(target.certificate_path, certificate, target.key_path, key)
+    write_durably(target.certificate_path, certificate.public_bytes(serialization.Encoding.PEM))
 
 
 def extend_certificate(authority: ClusterDirectory, pem: bytes, subject: str, hostnames: Iterable[str]) -> bytes | None:
@@ -87,7 +94,8 @@ def renew_own_certificates(authority: ClusterDirectory) -> bool:
     """Renew the directory's certificate. Return whether the authority's, which must outlast it, was renewed too."""
     certificate = x509.load_pem_x509_certificate(authority.authority_certificate_path.read_bytes())
     if is_outlasted := certificate.not_valid_after_utc < datetime.now(UTC) + _VALIDITY:
-        renewed = _sign_authority(certificate.subject, _read_authority_key(authority))
+        renewed = _sign_authority(certificate.subject, _read_key(authority.authority_key_path))
+        write_durably(authority.pending_authority_path)
         write_durably(authority.authority_certificate_path, renewed.public_bytes(serialization.Encoding.PEM))
     write_durably(authority.certificate_path, renew_certificate(authority, authority.certificate_path.read_bytes()))
     return is_outlasted
@@ -115,7 +123,7 @@ def _sign_certificate(
     authority: ClusterDirectory, subject: x509.Name, key: ec.EllipticCurvePublicKey, names: list[x509.GeneralName]
 ) -> x509.Certificate:
     issuer = x509.load_pem_x509_certificate(authority.authority_certificate_path.read_bytes()).subject
-    authority_key = _read_authority_key(authority)
+    authority_key = _read_key(authority.authority_key_path)
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     return (
         _begin_certificate(subject, key, issuer, _VALIDITY)
@@ -127,8 +135,8 @@ def _sign_certificate(
     )
 
 
-def _read_authority_key(authority: ClusterDirectory) -> ec.EllipticCurvePrivateKey:
-    key = serialization.load_pem_private_key(authority.authority_key_path.read_bytes(), None)
+def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(path.read_bytes(), None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return key
 
@@ -159,11 +167,6 @@ def _begin_certificate(
     )
 
 
-def _write_key_pair(
-    certificate_path: Path, certificate: x509.Certificate, key_path: Path, key: ec.EllipticCurvePrivateKey
-) -> None:
+def _write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
     encoding = serialization.Encoding.PEM
-    write_durably(
-        key_path, key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    )
-    write_durably(certificate_path, certificate.public_bytes(encoding))
+    write_durably(path, key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))

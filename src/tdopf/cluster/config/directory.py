@@ -51,6 +51,8 @@ class ClusterDirectory:
         self.token_replacement_path = self.path / "token-replacement-pending"
         self.pending_group_path = self.path / "pending-storage-group"  # Its number, until its addition has finished.
         self.pending_authority_path = self.path / "pending-authority"  # Until etcd runs with the renewed ca.pem.
+        self.pending_takeover_path = self.path / "pending-takeover"  # Until every grid's ``latest`` is marked stale.
+        self.takeover_record_path = self.path / "takeover.json"  # Until the takeover's report has been printed.
         self.lock_path = self.path / "supervisor.lock"
         self.nodes_directory = self.path / "nodes"
         self.log_directory = self.path / "logs"
@@ -91,6 +93,9 @@ class ClusterDirectory:
 
     def has_token_replacement_record(self) -> bool:
         return os.access(self.token_replacement_path, os.F_OK)  # Unlike ``exists``, it does not raise on a failed disk.
+
+    def has_pending_takeover(self) -> bool:
+        return os.access(self.pending_takeover_path, os.F_OK)
 
     def has_adopted_config(self) -> bool:
         """Return False for a directory that an earlier release wrote, or that was rebuilt from saved files."""

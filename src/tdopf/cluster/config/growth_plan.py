@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
-from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority, is_loopback
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.model.errors import InputError
 
 
@@ -50,11 +50,10 @@ def _add_services(config: ClusterConfig, replica_count: int) -> ClusterConfig:
     while 0 < len({node.host for node in config.get_nodes(Role.COORDINATOR)}) < compute_majority(replica_count):
         config = _add_node(config, Role.COORDINATOR, _choose_host(config, config.get_nodes(Role.COORDINATOR)))
     gateways = config.get_nodes(Role.GATEWAY)
-    port = next((node.port for node in gateways if not is_loopback(node.hostname)), layout.DEFAULT_GATEWAY_PORT)
     for member in config.get_nodes(Role.ETCD) if gateways else ():
         if member.host not in (config.witness_name, *(gateway.host for gateway in gateways)):
             config = _add_node(config, Role.GATEWAY, member.host)
-            config = layout.replace_nodes(config, [replace(config.nodes[-1], port=port)])
+            config = layout.assign_usual_gateway_port(config, gateways)
     return config
 
 

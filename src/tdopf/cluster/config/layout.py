@@ -2,6 +2,7 @@
 
 import itertools
 import secrets
+import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any
@@ -18,6 +19,7 @@ from tdopf.cluster.config.schema import (
     NodeConfig,
     Role,
     compute_majority,
+    is_loopback,
 )
 from tdopf.cluster.config.sites import find_essential_site, interleave_sites, require_sites
 from tdopf.model.errors import InputError
@@ -265,7 +267,18 @@ def reduce_to_host(config: ClusterConfig, host_name: str, hostname: str | None, 
     for role, count in {Role.COORDINATOR: 1, Role.GATEWAY: 1, Role.WORKER: worker_count}.items():
         if config.get_nodes(role) and not reduced.get_nodes(role):
             reduced = add_nodes(reduced, role, host_name, [host_name] * count)
+            if role is Role.GATEWAY:
+                reduced = assign_usual_gateway_port(reduced, config.get_nodes(role))
     return reduced
+
+
+def assign_usual_gateway_port(config: ClusterConfig, gateways: Sequence[NodeConfig]) -> ClusterConfig:
+    """Give the last node, a new gateway, the port of most remote ``gateways``, unless its host uses that port."""
+    ports = [node.port for node in gateways if not is_loopback(node.hostname)]
+    port, gateway = statistics.mode(ports or [DEFAULT_GATEWAY_PORT]), config.nodes[-1]
+    used_ports = {each for node in config.get_host_nodes(gateway.host) for each in (node.port, node.peer_port)}
+    is_used = port in used_ports or port == config.get_host(gateway.host).port
+    return config if is_used else replace_nodes(config, [replace(gateway, port=port)])
 
 
 def add_storage_node(config: ClusterConfig, host_name: str, group: int) -> ClusterConfig:

@@ -7,7 +7,7 @@ import msgspec
 from tdopf.cluster.config.certificates import create_authority, issue_certificate
 from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens
 from tdopf.cluster.config.schema import ClusterConfig, Role
-from tdopf.filesystem.durability import create_directory, write_durably
+from tdopf.filesystem.durability import TEMPORARY_SUFFIX, create_directory, write_durably
 from tdopf.model.errors import InputError
 
 
@@ -43,7 +43,10 @@ def provision_host(
 
 
 def _create_secrets(directory: ClusterDirectory, config: ClusterConfig, tokens: Tokens) -> None:
-    if directory.config_path.exists() or directory.nodes_directory.exists():
+    # An interrupted first start leaves only these markers.
+    markers = {directory.get_bootstrap_marker_path(path.name) for path in directory.nodes_directory.glob("*")}
+    node_paths = {path for path in directory.nodes_directory.glob("*/*") if path.suffix != TEMPORARY_SUFFIX}
+    if directory.config_path.exists() or node_paths - markers:
         raise InputError(f"{directory.path} already holds a cluster's configuration or data")
     if problems := config.find_problems():
         raise InputError(*problems)

@@ -10,6 +10,7 @@ from contextlib import suppress
 from enum import Enum, auto
 from typing import NamedTuple
 
+from tdopf.cluster.config.machines import UNTAGGED
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
 from tdopf.cluster.etcd.database import read_applied_index
@@ -88,6 +89,7 @@ async def prepare_rejoin(member: EtcdMember, config: ClusterConfig, rpc: RpcClie
     # A leader never sends again what a member has acknowledged in its term.
     await _choose_leader(member, sources, needs_new_term=voter_id is not None)
     if voter_id is None:
+        tag = tag if await member.can_tag_voter() else UNTAGGED
         members = await replace_identity(member.peers, config, member.config, tag, record.generation)
     details = {"node": member.config.name, "reason": defect, "sources": sorted(sources)}
     level = logging.ERROR if comparison is _LogComparison.DIVERGED else logging.WARNING

@@ -16,6 +16,7 @@ from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.forwarded_reads import forward_read
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.slow_host_votes import read_slow_hosts
 from tdopf.cluster.runtime.status import GET_STATUS, PROBE_GATEWAY, NodeStatus
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.client import RpcClient
@@ -57,7 +58,10 @@ class ClusterContext:
 
     @cached_property
     def blobs(self) -> BlobClient:
-        return BlobClient(self.directory.get_config, self.rpc, self.rank_address)
+        return BlobClient(self.directory.get_config, self.rpc, self.rank_address, self._read_slow_host_names)
+
+    async def _read_slow_host_names(self) -> set[str]:
+        return {host.name for host in await read_slow_hosts(self)}
 
     @cached_property
     def _host_name(self) -> str | None:

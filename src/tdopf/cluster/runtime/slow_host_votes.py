@@ -2,11 +2,14 @@
 
 import asyncio
 from contextlib import suppress
+from typing import TYPE_CHECKING
 
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role, compute_majority
-from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.slow_hosts import SlowHost, count_votes
 from tdopf.cluster.transport.method import Method, RpcError
+
+if TYPE_CHECKING:
+    from tdopf.cluster.runtime.context import ClusterContext
 
 _TIMEOUT_SECONDS = 2.0
 
@@ -20,7 +23,7 @@ def list_observers(config: ClusterConfig) -> list[HostConfig]:
     return [host for host in config.hosts if host.name in names and len(config.hosts) > 1]
 
 
-async def read_slow_hosts(context: ClusterContext, *, is_urgent: bool = False) -> list[SlowHost]:
+async def read_slow_hosts(context: "ClusterContext", *, is_urgent: bool = False) -> list[SlowHost]:
     """Return as soon as the remaining observers, among which a slow one may be, cannot change the outcome."""
     observers = list_observers(context.config)
     calls = [

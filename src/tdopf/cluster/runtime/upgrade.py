@@ -42,6 +42,15 @@ async def confirm_upgrade(
     return context.directory.have_hosts_reached(version)
 
 
+async def has_earlier_host(context: ClusterContext, version: int) -> bool:
+    """Return whether a host answers with a directory version below ``version``. An absent host does not count."""
+    if context.directory.have_hosts_reached(version):
+        return False
+    addresses = [host.address for host in context.config.hosts]
+    versions = await context.rpc.gather_replies(addresses, GET_FORMAT_VERSION, None, _TIMEOUT_SECONDS)
+    return any(each < version for each in versions.values())
+
+
 async def announce_upgrade(context: ClusterContext, version: int = DIRECTORY_FORMAT_VERSION) -> bool:
     """Send the hosts' common version to the supervisors; return whether it reaches ``version`` and one has recorded it.
 

@@ -19,7 +19,7 @@ from tdopf.cluster.storage.messages import (
     StorageUnavailableError,
 )
 from tdopf.cluster.storage.reader import BlobReader
-from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS, ReplicaGroup
+from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS, ReadSlowHosts, ReplicaGroup
 from tdopf.cluster.storage.settings import GraceSetting
 from tdopf.cluster.storage.sweep import BlobSweep
 from tdopf.cluster.storage.writer import BlobWriter
@@ -39,10 +39,11 @@ class BlobClient:
         get_config: Callable[[], ClusterConfig],
         rpc: RpcClient,
         rank_address: Callable[[Address], int] = lambda _: 0,
+        read_slow_hosts: ReadSlowHosts | None = None,
     ) -> None:
         self._get_config = get_config
         self._rpc = rpc
-        self._get_group = cache(lambda number: ReplicaGroup(get_config, number, rpc))
+        self._get_group = cache(lambda number: ReplicaGroup(get_config, number, rpc, read_slow_hosts))
         self._reader = BlobReader(rpc, rank_address)
         self._writer = BlobWriter(get_config, self._get_group)
         self.keep_connected = self._writer.keep_connected

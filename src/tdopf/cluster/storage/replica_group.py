@@ -1,8 +1,10 @@
 """Majority writes to one storage group, whose nodes all hold the same blobs."""
 
 import asyncio
+import time
 import uuid
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -23,12 +25,23 @@ from tdopf.cluster.transport.tasks import BackgroundTasks, map_concurrently
 
 _MINORITY_TIMEOUT_SECONDS = 1.0  # For the remaining replies, once a majority has answered.
 CONCURRENT_TRANSFERS = 32
+_MIN_SLOW_WRITE_SECONDS = 0.05  # No host is called slow for a shorter fsync.
+_VERDICT_LIFETIME_SECONDS = 5.0
 
+ReadSlowHosts = Callable[[], Awaitable[set[str]]]  # Returns the hosts that the observers call slow.
 _ReplicaCall = tuple[asyncio.Future[Any], asyncio.Future[messages.LocateReply]]  # A call, and the query after it.
 
 
 class ReplicaGroup:
-    def __init__(self, get_config: Callable[[], ClusterConfig], number: int, rpc: RpcClient) -> None:
+    def __init__(
+        self,
+        get_config: Callable[[], ClusterConfig],
+        number: int,
+        rpc: RpcClient,
+        read_slow_hosts: ReadSlowHosts | None = None,
+    ) -> None:
+        self._read_slow_hosts = read_slow_hosts
+        self._verdict: tuple[float, asyncio.Future[set[str]]] | None = None  # With its monotonic start time.
         self._get_config = get_config
         self._number = number
         self._rpc = rpc
@@ -38,7 +51,8 @@ class ReplicaGroup:
     async def put(self, data: Buffer, *, uses_reserve: bool = False, witness_delay_seconds: float = 1.0) -> BlobRef:
         """Return once a majority has verified and fsynced ``data``. The transfer to the other replicas continues.
 
-        A witness receives it only if the other replicas fail to be that majority within ``witness_delay_seconds``.
+        A witness receives it only if the other replicas fail to be that majority within ``witness_delay_seconds``,
+        or are late while one of their hosts is known to be slow.
         """
         view = memoryview(data).cast("B")
         if uses_reserve or len(view) <= messages.MAX_WRITE_BYTES:
@@ -134,12 +148,28 @@ class ReplicaGroup:
                 self._needs_witness = False
 
             saving = self._uploads.start(save_without_witness(), log_failure=False)
-            await asyncio.wait([saving], timeout=0.0 if self._needs_witness else witness_delay_seconds)
+            host_names = {node.host for node in nodes if node.address in writes}
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0.0 if self._needs_witness else witness_delay_seconds):
+                    await self._wait_unless_slow(saving, host_names)
             if saving.done() and not saving.exception():
                 return
             self._needs_witness = True
             writes |= {address: write(address) for address in witnesses}
         await _create_group_call(config, writes).gather_majority()
+
+    async def _wait_unless_slow(self, saving: asyncio.Future[None], host_names: set[str]) -> None:
+        """Return when ``saving`` has ended, or once it is late and one of ``host_names`` is known to be slow."""
+        await asyncio.wait([saving], timeout=_MIN_SLOW_WRITE_SECONDS)
+        if self._read_slow_hosts and not saving.done():
+            if not self._verdict or time.monotonic() - self._verdict[0] > _VERDICT_LIFETIME_SECONDS:
+                self._verdict = time.monotonic(), self._uploads.start(self._read_slow_hosts())
+            verdict = self._verdict[1]
+            futures: list[asyncio.Future[Any]] = [saving, verdict]
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+            if verdict.done() and not host_names.isdisjoint(verdict.result()):
+                return
+        await asyncio.wait([saving])
 
     async def _upload_parts(
         self, address: Address, data: memoryview, ref: asyncio.Future[BlobRef]

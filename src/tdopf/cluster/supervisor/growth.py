@@ -18,6 +18,7 @@ from tdopf.cluster.transport.method import RpcError
 logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 0.5
+_STATUS_TIMEOUT_SECONDS = 30.0
 
 
 async def set_host_address(context: ClusterContext, host_name: str, hostname: str, *, moves_gateways: bool) -> None:
@@ -44,6 +45,12 @@ async def set_replica_count(context: ClusterContext, replica_count: int) -> None
     """Give etcd and each storage group ``replica_count`` replicas, each on a host of its own."""
     await pull_config(context)
     await _apply_steps(context, partial(growth_plan.plan_replica_step, replica_count=replica_count))
+    statuses = await context.get_node_statuses(context.config.get_nodes(Role.STORAGE), timeout=_STATUS_TIMEOUT_SECONDS)
+    if names := [name for name, status in statuses.items() if not status or status.details.get("is_copying")]:
+        raise ClusterError(
+            f"these storage nodes are down or full, and may lack blobs: {', '.join(names)}; "
+            "repeat this command once they serve"
+        )
 
 
 async def _apply_steps(context: ClusterContext, plan_step: Callable[[ClusterConfig], ClusterConfig]) -> None:

@@ -138,6 +138,7 @@ class Supervisor:
             messages.GET_PROCESSES: lambda _: self._list_states(),
             messages.STOP_NODE: lambda name: self._set_stopped(name, is_stopped=True),
             messages.START_NODE: lambda name: self._set_stopped(name, is_stopped=False),
+            messages.RESTART_NODE: self._restart_node,
             GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
             GET_COMMON_FORMAT_VERSION: lambda _: self._directory.read_common_format_version(),
             RECORD_UPGRADE: self._directory.raise_common_format_version,
@@ -175,7 +176,8 @@ class Supervisor:
     def _get_token_problems(self) -> dict[str, str]:
         is_pending = self._directory.has_token_replacement_record()
         gateways = self._context.config.get_nodes(Role.GATEWAY)
-        return {node.name: TOKEN_REPLACEMENT_PROBLEM for node in gateways if is_pending}
+        problem = messages.TAKEOVER_PROBLEM if self._directory.has_pending_takeover() else TOKEN_REPLACEMENT_PROBLEM
+        return {node.name: problem for node in gateways if is_pending}
 
     def _admits_legacy_call(self, method: Method[Any, Any], superseding_version: int) -> bool:
         return method not in _UNSAFE_LEGACY_METHODS or not self._directory.have_hosts_reached(superseding_version)
@@ -188,10 +190,21 @@ class Supervisor:
         self._stopped_names = self._stopped_names | {node_name} if is_stopped else self._stopped_names - {node_name}
         return self._reconcile_nodes()
 
+    async def _restart_node(self, node_name: str) -> None:
+        """Leave a node alone that the operator has stopped."""
+        if node_name not in self._stopped_names:
+            try:
+                await self._set_stopped(node_name, is_stopped=True)
+            finally:
+                self._stopped_names -= {node_name}
+            await self._reconcile_nodes()
+
     def _set_token_replacement(self, is_pending: bool) -> Awaitable[None]:
         self._token_record_time = time.monotonic()
         with self._directory.release_config_space():
             (write_durably if is_pending else remove_durably)(self._directory.token_replacement_path)
+        if not is_pending and len(self._context.config.hosts) > 1:  # The other hosts returned before it took effect.
+            remove_durably(self._directory.pending_takeover_path)
         return self._reconcile_nodes()
 
     async def _remove_obsolete_token_record(self) -> None:

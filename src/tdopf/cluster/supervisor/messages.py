@@ -11,6 +11,7 @@ from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig
 from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.transport.method import Method
 
+TAKEOVER_PROBLEM = "a takeover is unfinished; repeat `tdopf cluster take-over --accept-data-loss` on this host"
 STOPPED_PROBLEM = "stopped by the operator"  # The ``ProcessState.problem`` of a node after ``STOP_NODE``.
 
 
@@ -77,6 +78,7 @@ GET_PROCESSES = Method("supervisor.get_processes", NoneType, list[ProcessState])
 # Both take a node name. A stopped node stays down until it is started or its supervisor restarts.
 STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
+RESTART_NODE = Method("supervisor.restart_node", str, NoneType)  # Completes even if the caller is killed.
 EXCHANGE_MACHINES = Method("supervisor.exchange_machines", dict[str, MachineState], MachineReply)
 # Lets the machine and its vote count without the other hosts. Takes whether the operator accepts a loss of data.
 TRUST_MACHINE = Method("supervisor.trust_machine", bool, NoneType)

@@ -6,7 +6,8 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
@@ -22,7 +23,7 @@ from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import renew_own_certificates, require_authority
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.provisioning import get_host_directory, provision_host
-from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, compute_majority, is_loopback
 from tdopf.cluster.config.sites import assign_sites
 from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
@@ -50,15 +51,17 @@ from tdopf.cluster.supervisor.host_certificates import renew_host_certificates, 
 from tdopf.cluster.supervisor.messages import (
     GET_CONFIG_REVISION,
     GET_FILE_TOKENS,
+    RESTART_NODE,
     START_NODE,
     STOP_NODE,
+    TAKEOVER_PROBLEM,
     TRUST_MACHINE,
     ClusterError,
 )
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready, wait_until_ready_or_blocked
 from tdopf.cluster.supervisor.token_evidence import list_outdated_scopes, read_newest_generations
-from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.method import Method, RpcError
 from tdopf.filesystem.durability import remove_durably, write_durably
 from tdopf.model.errors import InputError
 
@@ -91,6 +94,8 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
     A loss may include a revocation. The tokens are then replaced, unless the storage nodes show that they are current,
     or do not contradict ``keeps_tokens``. A repetition completes a replacement that was interrupted.
     """
+    if context.directory.has_pending_takeover() and len(context.config.hosts) == 1:
+        raise ClusterError(f"cannot resume: {TAKEOVER_PROBLEM}")
     await synchronize_config(context)
     addresses, accepts_data_loss = (
         [host.address for host in context.config.hosts],
@@ -186,19 +191,38 @@ async def renew_certificates(context: ClusterContext) -> Renewal:
     """etcd reads the authority's certificate only at its start, so a new one restarts its members, one at a time."""
     directory = context.directory
     require_authority(directory)
-    if renew_own_certificates(directory):
-        write_durably(directory.pending_authority_path)
+    renew_own_certificates(directory)
     await pull_config(context)
     paths = await renew_host_certificates(context)
     if has_new_authority := directory.pending_authority_path.exists():
-        members = context.config.get_nodes(Role.ETCD)
-        statuses = await context.get_node_statuses(members)
-        for member in [each for each in members if each.host not in paths and statuses[each.name]]:
-            await stop_node(context, member.name)
-            await start_node(context, member.name)
-            await wait_until_ready(context, [member])
+        try:
+            await _restart_members(context, paths.keys())
+        except ClusterError as error:
+            advice = [f"copy the files in {path} to secrets/ on host {name}" for name, path in paths.items()]
+            raise ClusterError("; ".join([str(error), *advice, "then repeat this command"])) from error
         remove_durably(directory.pending_authority_path)
     return Renewal(has_new_authority, {name: str(path) for name, path in paths.items()})
+
+
+async def _restart_members(context: ClusterContext, unreached_hosts: Collection[str]) -> None:
+    """Restart each etcd member of the other hosts in turn, unless that would interrupt a quorum."""
+    members = context.config.get_nodes(Role.ETCD)
+    reached, majority = [each for each in members if each.host not in unreached_hosts], compute_majority(len(members))
+    with suppress(ClusterError):  # An interrupted call may just have restarted one.
+        await wait_until_ready(context, reached if len(reached) >= majority else [], _COMMAND_TIMEOUT_SECONDS)
+    for member in reached:
+        statuses = await context.get_node_statuses(members)
+        absent_names = [name for name, status in statuses.items() if not status]
+        if absent_names and statuses[member.name] and len(members) - len(absent_names) <= majority:
+            raise ClusterError(
+                f"etcd does not have the new authority yet, because a restart of {member.name} would interrupt its "
+                f"quorum: start {', '.join(absent_names)}"
+            )
+        try:
+            await _call_node_supervisor(context, RESTART_NODE, member.name)
+        except RpcError as error:
+            raise ClusterError(f"{member.name} was not restarted: {error}; start or upgrade its host") from error
+        await wait_until_ready(context, [member] if statuses[member.name] else [])
 
 
 async def add_host(

@@ -114,7 +114,10 @@ async def wait_until_ready(
         nodes = [node for node in nodes if not _has_started(statuses.get(node.name), accepts_copying)]
         if not nodes:
             return
-        if directory.host_name_path.exists() and get_supervisor_pid(directory) is None:
+        # A copy of a host's directory has no supervisor of its own.
+        silent_hosts = {node.host for node in nodes if node.name not in processes}
+        is_silent = directory.host_name_path.exists() and directory.read_host_name() in silent_hosts
+        if is_silent and get_supervisor_pid(directory) is None:
             raise ClusterError(
                 f"the supervisor has exited; {supervisor_log_path}:\n{read_log_tail(supervisor_log_path)}"
             )

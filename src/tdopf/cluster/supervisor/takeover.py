@@ -3,17 +3,16 @@
 import asyncio
 import os
 import secrets
+import ssl
 import time
-from contextlib import AsyncExitStack
+from collections.abc import Callable
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from tdopf.cluster.catalog.errors import MetadataBehindError
 from tdopf.cluster.catalog.grid_store import GridStore
-from tdopf.cluster.catalog.records import GridRecord
-from tdopf.cluster.catalog.transitions import Change, mark_publications_lost, mark_restored
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import create_authority, issue_certificate
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -26,7 +25,7 @@ from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.cluster.etcd.restart_tokens import get_stop_record_path
 from tdopf.cluster.etcd.versions import read_data_version
-from tdopf.cluster.etcd.wal import list_segments, read_log_state
+from tdopf.cluster.etcd.wal import read_log_state
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, lock_directory, spawn_supervisor, stop_supervisor
@@ -35,6 +34,7 @@ from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION
 from tdopf.cluster.supervisor.operations import resume_cluster
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
+from tdopf.cluster.supervisor.takeover_grids import find_last_write_time, inspect_grid, mark_taken_over
 from tdopf.cpu import count_cores
 from tdopf.filesystem.cache_directory import ensure_cache_home
 from tdopf.filesystem.durability import remove_durably, write_durably
@@ -46,15 +46,32 @@ _POLL_SECONDS = 0.1
 
 
 class TakeoverReport(msgspec.Struct, frozen=True):
-    last_write_time: float  # Of this host's etcd log. What the other hosts acknowledged later is lost.
+    # Of the newest forecast, result or change that this host has; None without any. What followed it may be lost.
+    last_write_time: float | None
     latest_case_ids: dict[str, str | None]  # By grid name.
     losses: list[str]  # Those that are certain.
 
 
+class _TakeoverRecord(msgspec.Struct, frozen=True):
+    """What a repetition could no longer find out."""
+
+    start_time: float  # Any later write is this host's own.
+    losses: list[str]
+    last_write_time: float | None = None
+
+
 def take_over_cluster(
-    path: Path, hostname: str | None = None, *, keeps_tokens: bool = False, stop_with_caller: bool = False
+    path: Path,
+    hostname: str | None = None,
+    *,
+    keeps_tokens: bool = False,
+    stop_with_caller: bool = False,
+    report_completion: Callable[[TakeoverReport], None] = lambda _: None,
 ) -> TakeoverReport:
-    """Serve from the host directory at ``path`` alone, at ``hostname``. A repetition completes an interrupted call."""
+    """Serve from the host directory at ``path`` alone, at ``hostname``. A repetition completes an interrupted call.
+
+    A call counts as interrupted until ``report_completion`` has returned, so a repetition gives the same report.
+    """
     directory = ClusterDirectory(path)
     current, host_name = directory.read_config(), directory.read_host_name()
     if host_name == current.witness_name:
@@ -63,13 +80,18 @@ def take_over_cluster(
     config = replace(config, cluster_id=secrets.token_hex(8), revision=current.revision + 1)
     member = _check_host(directory, config)
     if len(current.hosts) > 1:
-        run_with_context(path, _refuse_reachable_majority)
+        try:
+            run_with_context(path, _refuse_reachable_majority)
+        except ssl.SSLError:  # A takeover of directory version 5 could stop between a new key and its certificate.
+            if not directory.has_token_replacement_record():
+                raise
     stop_supervisor(directory)
     with lock_directory(directory):
-        last_write_time = list_segments(get_data_directory(directory, member.name))[-1].stat().st_mtime
         directory.upgrade_format_version()
         ensure_cache_home(directory.path)
-        write_durably(directory.token_replacement_path)
+        record = _open_record(directory, current)
+        write_durably(directory.token_replacement_path)  # No gateway starts until ``resume_cluster`` removes this.
+        write_durably(directory.pending_takeover_path)
         # The former hosts' garbage collection would delete this one's new blobs, so they must never connect again.
         create_authority(directory, config.cluster_id)
         issue_certificate(directory, directory, host_name, config.list_hostnames(host_name))
@@ -85,17 +107,50 @@ def take_over_cluster(
 
     async def resume_service(context: ClusterContext) -> TakeoverReport:
         await wait_until_ready(context, [member, *config.get_nodes(Role.STORAGE)])
-        latest_case_ids, losses = await _inspect_grids(context) if config.get_nodes(Role.STORAGE) else ({}, [])
+        report = (
+            await _inspect_grids(context, record) if config.get_nodes(Role.STORAGE) else TakeoverReport(None, {}, [])
+        )
+        remove_durably(directory.pending_takeover_path)
         await resume_cluster(context, Assurance.DISKS_ARE_CURRENT, keeps_tokens=keeps_tokens)
         await wait_until_ready(context, config.nodes)
-        losses += [
-            f"this host had no replica of storage group {number}, so the node voltages that it held are lost"
-            for number, nodes in current.storage_groups.items()
-            if nodes and all(node.host != host_name for node in nodes)
-        ]
-        return TakeoverReport(last_write_time, latest_case_ids, losses)
+        return report
 
-    return run_with_context(path, resume_service)
+    report_completion(report := run_with_context(path, resume_service))
+    remove_durably(directory.takeover_record_path)
+    return report
+
+
+def _open_record(directory: ClusterDirectory, config: ClusterConfig) -> _TakeoverRecord:
+    """Return the record of an interrupted call that has already reduced ``config``, or write a new one."""
+    if len(config.hosts) == 1:
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode(directory.takeover_record_path.read_bytes(), type=_TakeoverRecord)
+    losses = [
+        f"this host had no replica of storage group {number}, so the node voltages that it held are lost"
+        for number, nodes in config.storage_groups.items()
+        if nodes and all(node.host != directory.read_host_name() for node in nodes)
+    ]
+    write_durably(directory.takeover_record_path, msgspec.json.encode(record := _TakeoverRecord(time.time(), losses)))
+    return record
+
+
+async def _inspect_grids(context: ClusterContext, record: _TakeoverRecord) -> TakeoverReport:
+    """Give up each latest result whose tables this host had not received, since every forecast would need them.
+
+    Mark the others as stale, because the former hosts may have published newer ones.
+    """
+    store = GridStore(context.etcd, context.blobs)
+    grids = await store.read_all_grids()
+    inspections = [await inspect_grid(context, store, grid) for grid in grids]
+    losses = [*(loss for each in inspections for loss in each.losses), *record.losses]
+    last_write_time = record.last_write_time or await find_last_write_time(context.etcd, grids, record.start_time)
+    record = replace(record, losses=list(dict.fromkeys(losses)), last_write_time=last_write_time)
+    write_durably(context.directory.takeover_record_path, msgspec.json.encode(record))
+    latest_case_ids = {}
+    for grid, inspection in zip(grids, inspections, strict=True):
+        latest = (await mark_taken_over(store, grid.id, inspection.lost_result)).latest
+        latest_case_ids[grid.name] = latest.case.case_id if latest else None
+    return TakeoverReport(last_write_time, latest_case_ids, record.losses)
 
 
 def _check_host(directory: ClusterDirectory, config: ClusterConfig) -> NodeConfig:
@@ -131,29 +186,3 @@ async def _make_sole_member(directory: ClusterDirectory, member: NodeConfig) -> 
         client = MemberClient(directory.create_tls_context(server_side=False))
         stack.push_async_callback(client.close)
         await remove_other_members(directory, binary, client, member)
-
-
-async def _inspect_grids(context: ClusterContext) -> tuple[dict[str, str | None], list[str]]:
-    """Give up each latest result whose tables this host had not received, since every forecast would need them.
-
-    Mark the others as stale, because the former hosts may have published newer ones.
-    """
-    store, latest_case_ids, losses = GridStore(context.etcd, context.blobs), {}, []
-    for record in await store.read_all_grids():
-        case = record.latest.case if record.latest else None
-        try:
-            await store.update_grid(record.id, lambda grid: Change(mark_restored(grid, grid.incarnation)))
-            if await context.blobs.retain([record.model.manifest]):
-                losses.append(f"this host lacks the model of grid {record.name}: run `tdopf grid add` again")
-            if case and await context.blobs.retain([ref for ref in (case.result, case.tables) if ref]):
-                await store.update_grid(record.id, _drop_latest_result)
-                losses.append(f"this host lacks the result for {case.case_id} of grid {record.name}")
-                case = None
-        except MetadataBehindError as error:
-            losses.append(str(error))
-        latest_case_ids[record.name] = case.case_id if case else None
-    return latest_case_ids, losses
-
-
-def _drop_latest_result(record: GridRecord) -> Change:
-    return Change(mark_publications_lost(record, record.latest.case.sequence_time) if record.latest else record)
