@@ -7,6 +7,7 @@ result differs from a reference, or a refusal is of a state in which the engine 
 """
 
 import argparse
+import logging
 import sys
 import tempfile
 from pathlib import Path
@@ -39,6 +40,7 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=5)
     options = parser.parse_args()
+    logging.disable(logging.WARNING)  # Each import names its de-energised loads.
     failure_count = 0
     print("feeder seed switched_nodes import_error_pu engine_error_pu export_error_pu outcome")
     for name in options.feeders:

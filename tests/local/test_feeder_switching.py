@@ -93,7 +93,7 @@ def test_earlier_result_may_lack_the_rows_of_a_de_energised_section(grid):
 def test_disconnected_elements_are_named_and_keep_their_state(directory, grid):
     files = solve_grid(grid, read_rows(directory, grid, "line.sectionalizer,false", "load.c,,,0.5"), process_count=1)
     assert read_summary(files)["warnings"] == [
-        "feeder f: open switches disconnect 1 MW of load, which is not served: load.c; storage.d"
+        "feeder f: open switches disconnect 1 MW of load, which this feeder does not serve: load.c; storage.d"
     ]
     assert read_column(files, "boundaries", "disconnected_mw", "feeder") == {"f": 1}
     assert read_column(files, "ders", "p_kw") == {"storage.d": 0, "generator.lv": 0}

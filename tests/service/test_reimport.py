@@ -6,12 +6,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from tdopf.api.errors import NotFoundError
+from tdopf.api.errors import ConflictError, InvalidRequestError, NotFoundError
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.formats.grid.bundle import pack_grid_bundle
+from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service import reimport
 from testbed.cluster import wait_until
 from testbed.grids import FEEDER_FIXTURES
@@ -34,13 +35,16 @@ def read_manifest(cluster, grid):
     return cluster.run(read)
 
 
-def simulate_upgrade(cluster, grid, bundle):
+def simulate_upgrade(cluster, grid, bundle, format_version=MODEL_FORMAT_VERSION):
     """Give the current model the appearance that an earlier build has read it from ``bundle``."""
     manifest = read_manifest(cluster, grid)
 
     async def register(context):
         refs = tuple(await context.blobs.put_many([bundle[:100], bundle[100:]] if bundle else []))
-        await Catalog(context.etcd, context.blobs).register_model(replace(manifest, bundle=refs, build=EARLIER_BUILD))
+        earlier = replace(manifest, bundle=refs, build=EARLIER_BUILD, blob_format_version=format_version)
+        if format_version < MODEL_FORMAT_VERSION:
+            earlier = replace(earlier, model_digest="0" * len(manifest.model_digest))
+        await Catalog(context.etcd, context.blobs).register_model(earlier)
 
     cluster.run(register)
 
@@ -97,6 +101,31 @@ def test_model_that_would_refuse_the_latest_forecast_is_reported(cluster, client
     problem = wait_for_problem(client, grid)
     assert "would refuse the forecast" in problem and "regulators" in problem
     assert client.get_grid(grid).model.number == 1
+
+
+def test_refused_model_of_an_earlier_format_gets_no_cases_until_it_is_added_again(cluster, client, grid, tmp_path):
+    first = publish_forecast(client, grid, 0)
+    rows = [{"feeder": "radial", "bus": 2, "model": write_model(tmp_path, "New Isource.i bus1=a")}]
+    simulate_upgrade(cluster, grid, pack_bundle(write_grid(tmp_path / "refused", grid, rows)), format_version=5)
+    assert "forecasts are refused" in wait_for_problem(client, grid)
+    with pytest.raises(ConflictError, match=r"isource\.i.*tdopf grid add"):
+        publish_forecast(client, grid, 1)
+    with pytest.raises(ConflictError, match="tdopf grid add"):
+        client.submit_study(grid, b"element,scale\nbus.*,1\n")
+    assert client.get_latest(grid).digest == first.summary.digest
+    client.add_grid(tmp_path / "grid")
+    publish_forecast(client, grid, 1)
+
+
+def test_model_of_an_earlier_format_is_replaced_although_that_refuses_a_forecast(cluster, client, grid, tmp_path):
+    rows = [{"feeder": "radial", "bus": 2, "model": FEEDER_FIXTURES["radial"]}]
+    simulate_upgrade(cluster, grid, b"", format_version=5)
+    publish_forecast(client, grid, 0, table := b"feeder,element,scale\nregulators,load.*,0.9\n")
+    simulate_upgrade(cluster, grid, pack_bundle(write_grid(tmp_path / "smaller", grid, rows)), format_version=5)
+    wait_until(lambda: read_manifest(cluster, grid).build == BUILD_ID)
+    with pytest.raises(InvalidRequestError, match="regulators"):
+        publish_forecast(client, grid, 1, table)
+    publish_forecast(client, grid, 1)
 
 
 def test_reimport_does_not_replace_a_model_that_was_added_meanwhile(cluster, client, grid, tmp_path):

@@ -43,7 +43,8 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
 
         first_case, latest_case = (client.get_case(GRID_NAME, format_interval(index)) for index in (0, 2))
         table = client.read_forecast(GRID_NAME, first_case.case_id)
-        if archive_path.name in ("version-1.tar.xz", "version-2.tar.xz"):
+        is_outdated = archive_path.name < f"version-{FIRST_BUNDLE_VERSION}.tar.xz"
+        if is_outdated:
             wait_until(cluster.directory.are_hosts_upgraded)
             with pytest.raises(ConflictError, match="tdopf grid add"):
                 publish_forecast(client, GRID_NAME, 3, table)
@@ -63,7 +64,6 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         assert replay.compare_with(stored).objective_change == replay.summary.objective - stored.summary.objective
 
         assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
-        is_outdated = archive_path.name < f"version-{FIRST_BUNDLE_VERSION}.tar.xz"
         assert count_warnings(client, f"grid {GRID_NAME} was imported") == is_outdated
         (etcd_version,) = {node.details["version"] for node in client.get_health().nodes if node.role == "etcd"}
         assert count_warnings(client, f"etcd {etcd_version} ") != EtcdVersion.parse(etcd_version).is_supported

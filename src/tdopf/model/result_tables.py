@@ -333,9 +333,16 @@ DEVICES = ResultTable(
     Origin.FEEDER_SOLUTION,
     (
         _ELEMENT,
-        ResultColumn("setting", float, "", "The tap ratio of winding 2, or the closed steps.", min_change=1e-6),
+        ResultColumn("setting", float, "", "The regulated winding's tap ratio, or the closed steps.", min_change=1e-6),
         ResultColumn("held", bool, "", "The solver held the device instead of optimizing it.", is_optional=True),
         ResultColumn("model_setting", float, "", "The device's setting in the model.", is_optional=True),
+        ResultColumn(
+            "resume_setting",
+            float,
+            "",
+            "The steps to which a fixed capacitor returns after its in_service row.",
+            is_optional=True,
+        ),
     ),
     key=("feeder", "element"),
 )

@@ -83,19 +83,25 @@ def prepare_switched_feeder(
     elif is_unknown.any():
         names = _join_names(switched.circuit.ders.name[is_unknown])
         warning = f"measured_p_mw takes {names} as idle, for lack of a last setpoint or their own measured_p_mw"
-    state = replace(case.live_state or LiveState(), load_scale=scale, measurement_warning=warning)
+    state = (
+        _find_disconnections(stored, switched, overrides, settings, scale)
+        if case.live_state and scale
+        else case.live_state
+    )
+    state = replace(state or LiveState(), load_scale=scale, measurement_warning=warning)
     return FeederCase(switched, scale_consuming_loads(case.conditions, scale or 1.0), state)
 
 
 def _find_disconnections(
-    stored: Feeder, switched: Feeder, overrides: FeederOverrides, settings: GridSettings
+    stored: Feeder, switched: Feeder, overrides: FeederOverrides, settings: GridSettings, load_scale: float = 1.0
 ) -> LiveState:
     def find_newly_parked(name: str) -> BoolArray:
         is_parked = getattr(switched.topology, name)
         return is_parked & ~getattr(stored.topology, name) if stored.topology else is_parked
 
     is_load, is_der = map(find_newly_parked, ("is_parked_load", "is_parked_der"))
-    load_kw = apply_overrides(stored, replace(overrides, limit_rows=()), settings).load_kw[is_load]
+    conditions = apply_overrides(stored, replace(overrides, limit_rows=()), settings)
+    load_kw = scale_consuming_loads(conditions, load_scale).load_kw[is_load]
     load_names = stored.circuit.loads.name[is_load][np.argsort(-load_kw, kind="stable")]
     names = [_join_names(each) for each in (load_names, stored.circuit.ders.name[is_der]) if len(each)]
     return LiveState(float(load_kw.sum()) / 1e3, "; ".join(names))
@@ -138,8 +144,8 @@ def describe_live_states(feeder_names: Sequence[str], states: Sequence[LiveState
         (each for each in pairs if each[1].disconnected_elements), key=lambda x: -x[1].disconnected_mw
     )
     for name, state in disconnected[:_LISTED_FEEDER_COUNT]:
-        amount = f"{state.disconnected_mw:.6g} MW of load"
-        yield f"feeder {name}: open switches disconnect {amount}, which is not served: {state.disconnected_elements}"
+        amount = f"{state.disconnected_mw:.6g} MW of load, which this feeder does not serve"
+        yield f"feeder {name}: open switches disconnect {amount}: {state.disconnected_elements}"
     if remainder := disconnected[_LISTED_FEEDER_COUNT:]:
         total_mw = sum(state.disconnected_mw for _, state in remainder)
         yield f"open switches disconnect {total_mw:.6g} MW of load in {len(remainder)} more feeders"

@@ -16,6 +16,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import BackgroundTasks, cancel_tasks, run_until_first_completes
 from tdopf.cluster.transport.versions import BUILD_ID
+from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.model.errors import InputError
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError, describe_error
 from tdopf.service.grid_upload import create_bundle_path, run_import_process
@@ -24,6 +25,7 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
+_REFUSAL_STATUS = 422
 _LEASE_SECONDS = 15
 _CLAIM_RETRY_SECONDS = 10.0
 _FAILURE_RETRY_SECONDS = 60.0
@@ -87,7 +89,7 @@ async def _run_under_claim(gateway: Gateway, grid: GridRecord, manifest: ModelMa
             except Exception as error:
                 reply = describe_error(error)
             logger.warning("cannot import a model again", extra={"grid": grid.name, "error": reply.error})
-            await reimports.report_problem(etcd, grid, lease, reply.error)
+            await reimports.report_problem(etcd, grid, lease, reply.error, reply.status_code == _REFUSAL_STATUS)
             await asyncio.sleep(_FAILURE_RETRY_SECONDS if reply.status_code == 503 else _REFUSAL_RETRY_SECONDS)
 
     async with etcd.open_lease(_LEASE_SECONDS) as lease:
@@ -109,7 +111,8 @@ async def _import_stored_bundle(gateway: Gateway, grid: GridRecord, manifest: Mo
 
 async def _switch_model(gateway: Gateway, grid: GridRecord, model: ModelVersion) -> None:
     catalog = gateway.catalog
-    if model.model_digest != grid.model.model_digest:
+    # A model of an earlier format may be misread, so it is replaced even if the new one refuses the latest forecast.
+    if model.model_digest != grid.model.model_digest and grid.model.blob_format_version == MODEL_FORMAT_VERSION:
         await _validate_latest_forecast(gateway, await catalog.get_grid(grid.id), model)
     with suppress(TimeoutError):  # Forecasts may follow each other without a break.
         async with asyncio.timeout(min(2 * grid.policy.interval_seconds, _MAX_SWITCH_DELAY_SECONDS)):

@@ -38,7 +38,7 @@ EXPECTED_COLUMNS = {
         "stored_kwh",
         "energised",
     ],
-    "devices.parquet": ["feeder", "element", "setting", "held", "model_setting"],
+    "devices.parquet": ["feeder", "element", "setting", "held", "model_setting", "resume_setting"],
     "nodes.parquet": ["feeder", "node", "vm_pu", "va_deg"],
     "limits.parquet": ["feeder", "element", "limit", "value", "bound", "unit", "shadow_price", "feeder_shadow_price"],
 }

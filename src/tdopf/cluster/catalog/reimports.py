@@ -9,10 +9,13 @@ from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Put
 
+MAX_PROBLEM_LENGTH = 1000  # Of what a reply quotes.
+
 
 class Reimport(Struct, frozen=True):
     manifest_digest: str  # Of the model that is being replaced.
     problem: str | None = None  # Of the last attempt.
+    is_refused: bool = False  # That problem is in the bundle or the latest forecast, and not in the cluster.
 
 
 async def claim_reimport(etcd: EtcdClient, grid: GridRecord, lease: int) -> bool:
@@ -21,8 +24,8 @@ async def claim_reimport(etcd: EtcdClient, grid: GridRecord, lease: int) -> bool
     return (await etcd.transact([Compare.create_revision(key, 0)], [Put(key, value, lease)])).succeeded
 
 
-async def report_problem(etcd: EtcdClient, grid: GridRecord, lease: int, problem: str) -> None:
-    value = json.encode(Reimport(grid.model.manifest.digest, problem))
+async def report_problem(etcd: EtcdClient, grid: GridRecord, lease: int, problem: str, is_refused: bool) -> None:
+    value = json.encode(Reimport(grid.model.manifest.digest, problem, is_refused))
     await etcd.put(keys.REIMPORTS + grid.name, value, lease=lease)
 
 

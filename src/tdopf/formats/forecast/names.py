@@ -151,7 +151,7 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
     }
     default = f"unknown element; the feeder has no such {feeder_elements}; "
     default += "its other branches take only rating_scale, and its buses only voltage limits; "
-    default += "a line or capacitor also takes in_service"
+    default += "a line or capacitor also takes in_service, and a capacitor takes setting only under a CapControl"
     is_unknown = rows.target == NOT_FOUND
     is_unknown[rows.extracted_rows] = False
 
