@@ -20,6 +20,7 @@ from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with
 from tdopf.cluster.supervisor.operations import start_node, stop_node
 from tdopf.cluster.supervisor.status import get_process_states, wait_until_ready
 from tdopf.filesystem.volatile_record import VolatileRecord
+from tdopf.results.look_ahead.policy import PLAN_ERROR_MESSAGE
 from testbed.stored_blobs import StoredCopy
 
 INFRASTRUCTURE_ROLES = (Role.ETCD, Role.STORAGE)
@@ -205,7 +206,7 @@ class RunningCluster:
 
 
 @contextmanager
-def start_cluster(parent_directory, worker_count=2, **options):
+def start_cluster(parent_directory, worker_count=2, *, permits_plan_errors=False, **options):
     """Run a cluster in ``parent_directory / "cluster"``; ``options`` are those of ``start_local_cluster``."""
     cluster = RunningCluster(parent_directory / "cluster")
     try:
@@ -213,3 +214,5 @@ def start_cluster(parent_directory, worker_count=2, **options):
         yield cluster
     finally:
         cluster.destroy()
+    for path in () if permits_plan_errors else cluster.directory.log_directory.glob("*.log"):
+        assert PLAN_ERROR_MESSAGE.encode() not in path.read_bytes(), f"{path} has an internal error in a plan"

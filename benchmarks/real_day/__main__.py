@@ -7,11 +7,11 @@
     PYTHONPATH=OTHER_CHECKOUT/src python -m benchmarks.real_day
 
 The as-found day has the feeders' own ratings, 0.95-1.05 pu, emergency limits, load shedding, six more utility models,
-a line outage and a generator trip. The secure day adds N-1 security, a reserve, interface limits and one hour of
-look-ahead, and enters midnight from the evening before. Advisory intervals have forecast errors, and foresee no trip.
-A result that falls back to a dispatch without security or without its plan, or has an unpriced overload, counts as
-infinite latency. For the costs and the outages without a power flow of the plain optimum, run the day with --local
---screen instead of --security.
+a line outage and a generator trip. The secure day adds N-1 security, a reserve, interface limits, one hour of
+look-ahead and 100 operators' contributions, and enters midnight from the evening before. Advisory intervals have
+forecast errors, and foresee no trip. A result that is cut short, lacks its security, its plan or a contribution, or has
+an unpriced overload, counts as infinite latency. For the costs and the outages without a power flow of the plain
+optimum, run the day with --local --screen instead of --security.
 
 Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
 after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
@@ -40,7 +40,8 @@ from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealD
 
 _GRID_OPTIONS = ("feeders", "case", "seed", "load_floor", "secondary_cost_scale", "month")
 _MAX_LISTED_FAILURES, _MAX_REASON_LENGTH = 6, 130
-_SECURE_LOOK_AHEAD_MINUTES, _SECURE_LEAD_IN_HOURS = 60, 3.0
+_SECURE_LOOK_AHEAD_MINUTES, _SECURE_LEAD_IN_HOURS, _SECURE_CONTRIBUTION_COUNT = 60, 3.0, 100
+_STOP_WARNING = "the solve was cut short"  # Not imported, so that earlier versions can be measured.
 # Whether the preceding interval and the present one shed load.
 _SHORTAGE_STEPS = {"new": (False, True), "continuing": (True, True), "ended": (True, False)}
 
@@ -60,11 +61,20 @@ class Sample:
     stored_mwh: float = 0.0  # In all batteries, after the interval.
     is_lead_in: bool = False  # It only leads to the measured intervals.
     follows_trip: bool = False  # An outage begins with it, which no earlier forecast has announced.
+    excluded_count: int = 0  # Of its contributions.
+
+    @property
+    def is_cut_short(self) -> bool:
+        return any(text.startswith(_STOP_WARNING) for text in self.summary.get("warnings", ()))
 
     @property
     def latency_seconds(self) -> float:
         is_whole = self.summary and not security.is_fallback(self.summary) and "MVA" not in (self.unpriced_counts or ())
-        return self.elapsed_seconds if is_whole and not self.lacks_plan else math.inf
+        return (
+            self.elapsed_seconds
+            if is_whole and not (self.lacks_plan or self.is_cut_short or self.excluded_count)
+            else math.inf
+        )
 
     @property
     def iteration_count(self) -> float:
@@ -111,15 +121,21 @@ def run_intervals(
     look_ahead_minutes: int = 0,
     error_scale: float = 1.0,
     lead_in_count: int = 0,
+    contribution_count: int = 0,
 ) -> Iterator[Sample]:
     devices, is_cold = DeviceCounter(), True
     for index in range(indices.start - lead_in_count, indices.stop):
         forecast_time = format_forecast_time(index)
-        outcome = driver.solve_forecast(day.encode_forecast(index, look_ahead_minutes, error_scale), forecast_time)
+        merged_count = contribution_count
+        if contribution_count and hasattr(driver, "contribute_rows"):
+            driver.contribute_rows(day.encode_contributions(index, contribution_count), forecast_time)
+            merged_count = 0
+        table = day.encode_forecast(index, look_ahead_minutes, error_scale, merged_count)
+        outcome = driver.solve_forecast(table, forecast_time)
         sample = Sample(forecast_time[11:16], is_cold, outcome.elapsed_seconds, outcome.core_seconds, outcome.reason)
         if outcome.files:
             is_cold = False
-            sample.phase_seconds = outcome.phase_seconds
+            sample.phase_seconds, sample.excluded_count = outcome.phase_seconds, outcome.excluded_count
             sample.summary = json.loads(outcome.files["summary.json"])
             sample.unpriced_counts = security.count_unpriced_violations(outcome.files)
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
@@ -139,6 +155,7 @@ def format_sample(sample: Sample) -> str:
     )
     if sample.lacks_plan:
         details += "  " + next(text for text in sample.summary["warnings"] if "plan" in text)[: 2 * _MAX_REASON_LENGTH]
+    details += "  cut short" * sample.is_cut_short + f"  {sample.excluded_count} excluded" * bool(sample.excluded_count)
     if sample.unserved_mw:
         details += f"  {sample.unserved_mw:.2f} MW shed"
     if counts := sample.summary.get("security_details"):
@@ -159,6 +176,8 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
         if "look_ahead_minutes" in sample.summary
     ):
         counts["without their plan"] = sum(sample.lacks_plan for sample in published)
+    counts["cut short"] = sum(sample.is_cut_short for sample in published)
+    counts["with exclusions"] = sum(bool(sample.excluded_count) for sample in published)
     report: dict[str, Any] = {"forecasts": counts}
     report["cost, $"] = {
         name: sum(sample.summary.get(name, 0.0) for sample in published) / INTERVALS_PER_HOUR
@@ -213,9 +232,12 @@ def main() -> None:
     parser.add_argument(
         "--secure",
         action="store_true",
-        help="--as-found --security --reserves --interfaces --look-ahead 60, and from midnight --lead-in 3",
+        help="--as-found --security --reserves --interfaces --look-ahead 60 --contributions 100, and from "
+        "midnight --lead-in 3",
     )
     parser.add_argument("--look-ahead", type=int, metavar="MINUTES", help="the horizon of the advisory intervals")
+    parser.add_argument("--contributions", type=int, metavar="COUNT", help="of the feeders whose operators send rows")
+    parser.add_argument("--deadline", type=float, default=90.0, metavar="SECONDS", help="of each forecast on a cluster")
     parser.add_argument("--forecast-error", type=float, default=1.0, metavar="SCALE", help="of those; 0 is exact")
     parser.add_argument("--lead-in", type=float, metavar="HOURS", help="start this much earlier; reported apart")
     parser.add_argument("--security", action="store_true", help="secure every branch and generator outage")
@@ -238,6 +260,8 @@ def main() -> None:
         options.as_found = options.security = options.reserves = options.interfaces = True
     if options.look_ahead is None:
         options.look_ahead = _SECURE_LOOK_AHEAD_MINUTES * options.secure
+    if options.contributions is None:
+        options.contributions = _SECURE_CONTRIBUTION_COUNT * options.secure
     if options.screen and (options.security or not options.local):
         parser.error("--screen needs --local, and excludes --security and --secure")
 
@@ -250,9 +274,15 @@ def main() -> None:
             default_hours = _SECURE_LEAD_IN_HOURS * (options.secure and indices.start == 0)
             lead_in_count = round(INTERVALS_PER_HOUR * (default_hours if options.lead_in is None else options.lead_in))
             with open_driver(directory, options) as driver:
-                day = RealDay(directory)
+                day, driver.deadline_seconds = RealDay(directory), options.deadline
                 samples += run_intervals(
-                    driver, day, indices, options.look_ahead, options.forecast_error, lead_in_count
+                    driver,
+                    day,
+                    indices,
+                    options.look_ahead,
+                    options.forecast_error,
+                    lead_in_count,
+                    options.contributions,
                 )
     print()
     print_failures(samples)

@@ -28,6 +28,7 @@ class ClusterDriver:
 
     def __init__(self, client: Client, supervisor: psutil.Process | None, grid: str, data_directory: Path) -> None:
         self._client, self._supervisor, self._grid, self.data_directory = client, supervisor, grid, data_directory
+        self.deadline_seconds = 90.0
         self._published_id = self._wait_until_replicated(outdated_id=None)
         initial_cpu_seconds = sum_cpu_seconds(self)
         time.sleep(_IDLE_SAMPLE_SECONDS)
@@ -36,10 +37,13 @@ class ClusterDriver:
     def list_processes(self) -> list[psutil.Process]:
         return [self._supervisor, *self._supervisor.children(recursive=True)] if self._supervisor else []
 
+    def contribute_rows(self, table: bytes, forecast_time: str) -> None:
+        self._client.contribute_rows(self._grid, table, forecast_time)
+
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
         """Time a forecast from the first byte of its submission to the first read of its result as ``latest``."""
         initial_cpu_seconds, started, started_at = sum_cpu_seconds(self), time.perf_counter(), time.time()
-        case = self._client.submit_forecast(self._grid, table, forecast_time)
+        case = self._client.submit_forecast(self._grid, table, forecast_time, deadline=self.deadline_seconds)
         ingest_seconds = time.perf_counter() - started
         case = self._client.wait_for_case(case)
         if case.status != "published":
@@ -58,7 +62,9 @@ class ClusterDriver:
         files = {name: result.read_file(name) for name in RESULT_FILES}
         if VIOLATIONS_FILE in result.info.file_sizes:
             files[VIOLATIONS_FILE] = result.read_file(VIOLATIONS_FILE)
-        return Outcome(elapsed_seconds, core_seconds, files, phase_seconds=phase_seconds, started_at=started_at)
+        return Outcome(
+            elapsed_seconds, core_seconds, files, "", phase_seconds, started_at, case.excluded_contribution_count
+        )
 
     def _extrapolate_core_seconds(self, initial_cpu_seconds: float, started: float) -> float:
         """Return the CPU time since ``started``, plus the idle cluster's for the rest of the interval."""

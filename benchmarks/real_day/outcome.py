@@ -14,3 +14,4 @@ class Outcome:
     reason: str = ""
     phase_seconds: dict[str, float] = field(default_factory=dict)  # Empty without a cluster.
     started_at: float = math.nan  # The Unix time of the submission to a cluster.
+    excluded_count: int = 0  # Of the contributions.

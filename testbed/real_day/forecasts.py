@@ -42,6 +42,7 @@ _ADVISORY_OFFSETS = (1, 2, 4, 8, 12, 24, 36)  # In intervals.
 # The standard deviations, one hour ahead, of the relative errors of all load, of all wind and of all irradiance. They
 # grow with the root of the lead time, and are correlated from one forecast to the next.
 _FORECAST_ERRORS = np.array([0.02, 0.06, 0.08])
+_CONTRIBUTION_DEVIATION = 0.02  # The standard deviation of an operator's own load forecast from the region's.
 _MIDNIGHT = datetime.fromisoformat("2026-06-21T00:00:00Z")
 
 
@@ -74,10 +75,11 @@ class RealDay:
         self._noise = _draw_noise([basis.seed, 1], (2, len(basis.battery_kwh)))
         self._errors = np.sqrt(1 - _NOISE_CORRELATION**2) * _FORECAST_ERRORS * _draw_noise([basis.seed, 2], (3,))
 
-    def encode_forecast(self, index, look_ahead_minutes=0, error_scale=1.0):
+    def encode_forecast(self, index, look_ahead_minutes=0, error_scale=1.0, merged_count=0):
         """Return the Parquet table of interval ``index``, which counts from midnight. Every day is the same.
 
         The advisory intervals have ``error_scale`` times the forecast errors, and foresee no change of the outages.
+        The table has the values of ``merged_count`` contributions, for a solver that cannot merge them.
         """
         index %= INTERVAL_COUNT
         row_groups = (
@@ -90,6 +92,9 @@ class RealDay:
             ),
         )
         frames = list(map(pd.DataFrame, row_groups))
+        if merged_count:
+            loads = next(frame for frame in frames if (frame.element == "load.*").any())
+            loads.update(self._list_contributed_loads(index, merged_count))
         for start, stop in pairwise(list_advisory_bounds(look_ahead_minutes)):
             errors = error_scale * self._errors[index] * np.sqrt(start / INTERVALS_PER_HOUR)
             groups = [self._list_power_rows(index, index + offset, errors) for offset in range(start, stop)]
@@ -97,6 +102,20 @@ class RealDay:
                 mean = {"scale": np.mean([part["scale"] for part in parts], axis=0)}
                 frames.append(pd.DataFrame(parts[0] | mean | {"offset_minutes": start * 60 / INTERVALS_PER_HOUR}))
         return pd.concat(frames).to_parquet(index=False)
+
+    def encode_contributions(self, index, count):
+        """Return the rows of ``count`` operators: each has its own forecast of its load, and its battery's energy."""
+        loads = self._list_contributed_loads(index % INTERVAL_COUNT, count)
+        stored_kwh = self.stored_kwh[loads.feeder].to_numpy()
+        batteries = pd.DataFrame({"feeder": loads.feeder, "element": BATTERY_ELEMENT, "stored_kwh": stored_kwh})
+        return pd.concat([loads, batteries]).to_parquet(index=False)
+
+    def _list_contributed_loads(self, index, count):
+        """The same feeders contribute all day. The frame's index is theirs among all feeders."""
+        loads = pd.DataFrame(self._list_power_rows(index, index)[-2])
+        loads = loads.sample(min(count, len(loads)), random_state=self._basis.seed)
+        noise = _draw_noise([self._basis.seed, 3], (len(loads),))[index] * np.sqrt(1 - _NOISE_CORRELATION**2)
+        return loads.assign(scale=loads.scale * (1 + _CONTRIBUTION_DEVIATION * noise))
 
     def _list_power_rows(self, present_index, index, errors=(0.0, 0.0, 0.0)):
         """Return the groups of rows of interval ``index``, as they are forecast at ``present_index``."""

@@ -3,22 +3,18 @@
 import json
 from dataclasses import replace
 from functools import partial
-from itertools import count
 
 import numpy as np
 import pytest
 
 from benchmarks.alternatives.early_plan import plan_between_forecasts
-from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table, read_result_directory
-from tdopf.local import solve
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.plan import PlanFailure, PlanFailureCause
 from tdopf.results.look_ahead import planner, policy
-from tdopf.results.look_ahead.time_budget import TimeBudget
-from tdopf.solver.options import DEFAULT_OPTIONS
-from testbed.service import format_interval, run_tdopf, write_grid
+from testbed.service import format_interval, run_tdopf
+from tests.solver.test_documented_costs import create_device_grid
 from tests.support.engine_results import read_grid
 from tests.support.plan_faults import LARGE_PLAN_OPTIONS
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
@@ -177,26 +173,16 @@ def replace_transfer(solve_plan=planner.solve_plan, **values):
         (fail_to_converge, "did not converge"),
         (raise_error, "ZeroDivisionError"),
         (replace_transfer(cost_per_mwh=1e300), "with its terms, the binding interval failed"),
-        (TimeBudget(90.0), "the plan was not ready within 36 s"),
-        (TimeBudget(start_count=2), "the case was interrupted 2 times"),
     ],
 )
-def test_case_is_solved_without_a_plan_that_fails_or_is_late(ramped_grid, monkeypatch, fault, reason):
-    if isinstance(fault, TimeBudget):
-        monkeypatch.setattr(policy, "monotonic", count(0, 20).__next__)
-        monkeypatch.setattr(solve, "TimeBudget", lambda: fault)
-    else:
-        monkeypatch.setattr(planner, "solve_plan", fault)
+def test_case_is_solved_without_a_plan_that_fails(ramped_grid, monkeypatch, plan_errors, fault, reason):
+    monkeypatch.setattr(planner, "solve_plan", fault)
     files = solve_rows(ramped_grid, PEAK)
     assert read_column(files, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
     (warning,) = read_summary(files)["warnings"]
     assert warning.startswith(policy.FALLBACK_WARNING) and reason in warning
     assert read_summary(files)["look_ahead_minutes"] == 0 and "plan.parquet" not in files
-
-
-def test_plan_leaves_time_for_a_slow_binding_solve():
-    assert [TimeBudget(90.0).compute_plan_limit(seconds) for seconds in (5, 35, 50)] == [36, 20, 0]
-    assert [TimeBudget(90.0).permits_solves(seconds, 20) for seconds in (50, 51)] == [True, False]
+    assert fault is fail_to_converge or plan_errors.pop()
 
 
 def test_alternative_plans_with_the_previous_forecast(ramped_grid):
@@ -279,15 +265,12 @@ def test_large_plan_is_screened_between_forecasts(tmp_path, monkeypatch):
     assert list(solve_sequence(True)) == list(solve_sequence(False)) == pytest.approx([0, 0, 20], abs=2)
 
 
-def test_preliminary_solve_of_a_large_grid_has_no_search_budget(tmp_path, monkeypatch):
-    limits, solve_master = [], policy.Case.solve_master
-
-    def record_limit(case, pool, warm_start, observe_iteration, options, observe_path):
-        limits.append(options.search_work_limit)
-        return solve_master(case, pool, warm_start, observe_iteration, options, observe_path)
-
-    monkeypatch.setattr(policy.Case, "solve_master", record_limit)
-    grid = read_grid_directory(write_grid(tmp_path / "grid", "grid"))
-    solve_grid(grid, parse_rows(grid, "offset_minutes,element,scale\n5,bus.*,1.01"), process_count=1)
-    # A cold run takes about 30 iterations with 2,400 feeders, and the budget counts them.
-    assert limits[0] <= 30 * 2400 < limits[1] == DEFAULT_OPTIONS.search_work_limit
+def test_calibration_ends_at_its_first_solution(tmp_path):
+    """In a large grid, its searches would take the plan's time."""
+    grid, iterations = create_device_grid(tmp_path, 0), []
+    with LocalSolver(grid, 1) as solver:
+        forecast = parse_rows(grid, "offset_minutes,element,scale\n5,bus.*,1.01")
+        solver.solve_forecast(forecast, observe_iteration=lambda report: iterations.append(report.iteration))
+    run, search = read_summary(solve_grid(grid, None))["solve_path"]
+    assert search.startswith("devices_compared")
+    assert max(iterations[: iterations.index(0, 1)]) == int(run.split(":")[-1])

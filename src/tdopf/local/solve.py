@@ -3,10 +3,11 @@
 import itertools
 import time
 from collections.abc import Callable, Coroutine
-from contextlib import nullcontext
-from dataclasses import replace
+from contextlib import suppress
+from copy import copy
+from dataclasses import dataclass, replace
 from datetime import datetime
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, TypeVar
 
 from tdopf.cpu import count_cores
@@ -18,20 +19,15 @@ from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, OverrideTable, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
+from tdopf.results.case_executor import LatePlan, PlanComputation, PointObserver, SolvePoint, SolveStoppedError
 from tdopf.results.lifecycle import Case, CaseIdentity, derive_initial_state, record_elapsed_time
-from tdopf.results.look_ahead.policy import (
-    LatePlan,
-    PathObserver,
-    PlanState,
-    choose_preliminary_options,
-    execute_case,
-)
+from tdopf.results.look_ahead.plan_job import PlanState
+from tdopf.results.look_ahead.policy import execute_case
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.look_ahead.time_budget import TimeBudget
-from tdopf.results.pipeline import load_result_kernels
-from tdopf.results.screening import ScreeningPool
+from tdopf.results.pipeline import TransmissionResult, load_result_kernels
 from tdopf.results.solved_case import SolvedCase
-from tdopf.solver.interface import IterationReport
+from tdopf.solver.interface import IntermediateSolution, IterationReport, MasterResult, SolveControl
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.warmup import load_kernels
 
@@ -83,20 +79,47 @@ class LocalSolver(LocalPool):
         forecast, executor = forecast or create_empty_forecast(header), _Executor(self, observe_iteration)
         self.prepare_next_plan()
         previous = self.plan_state if self.warm_start else None
-        self.plan_state = _run_to_completion(
+        outcome = _run_to_completion(
             execute_case(executor, self.index, forecast, state, identity, previous, TimeBudget())
         )
-        self.broadcast_call("adopt_warm_starts", executor.solve_id)
-        self.warm_start, self.initial_state = executor.warm_start, derive_initial_state(header.settings, executor.files)
+        files, solution = outcome.result.files, outcome.result.solution
+        self.broadcast_call("adopt_warm_starts", solution.solve_id)
+        self.warm_start, self.plan_state = solution.solved.master.warm_start, outcome.plan_state
+        self.initial_state = derive_initial_state(header.settings, files)
         self._origin_time, self._late_plan = case_time, executor.late_plan
-        return executor.files
+        return files
 
     def prepare_next_plan(self) -> None:
         """Do what a cluster does between two forecasts. Otherwise the next ``solve_forecast`` begins with it."""
         plan, state = self._late_plan, self.plan_state
         if plan and state and self.warm_start and plan.replaced == state.warm_start:
-            self.plan_state = replace(state, warm_start=plan.finish(self.screening_pool, lambda: None) or plan.replaced)
+            self.plan_state = replace(state, warm_start=_run_to_completion(plan.finish()) or plan.replaced)
         self._late_plan = None
+
+
+@dataclass(frozen=True, slots=True)
+class _Result:
+    summary: dict[str, Any]
+    files: dict[str, bytes]
+    solution: "_Solution"
+
+
+@dataclass(frozen=True)
+class _Solution:
+    case: Case
+    solved: SolvedCase
+    node_parts: list[bytes]
+    solve_id: int
+    solve_seconds: float
+
+    @cached_property
+    def _transmission(self) -> TransmissionResult:
+        return self.case.finalize_transmission(self.solved.master)
+
+    async def verify_result(self, case: Case) -> _Result:
+        solved = self.solved
+        result = case.assemble_result(solved.master, self._transmission, solved.feeder_results, self.solve_seconds)
+        return _Result(result.summary, result.join_files(self.node_parts), self)
 
 
 class _Executor:
@@ -104,27 +127,23 @@ class _Executor:
 
     def __init__(self, solver: LocalSolver, observe_iteration: Callable[[IterationReport], None] | None) -> None:
         self._solver, self._observe_iteration, self._start_time = solver, observe_iteration, time.perf_counter()
-        self.screening_pool: ScreeningPool = solver.screening_pool
+        self._solve_ids: list[int] = []  # Of the solutions so far.
         self.late_plan: LatePlan | None = None
-        # Of the last call of solve_binding.
-        self.solve_id = 0
-        self.warm_start: bytes | None = None
-        self.files: dict[str, bytes] = {}
 
     async def compute(self, function: Callable[[], T]) -> T:
         return function()
 
+    def is_interruption(self, error: Exception) -> bool:
+        return isinstance(error, ProcessLostError)
+
     def start_planning(self) -> None:
         pass
 
-    def limit_time(self, seconds: float) -> nullcontext[None]:
-        return nullcontext()
+    async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
+        return self._solver.call_shards("reduce_feeders", list(zip(overrides, bus_voltage_pu.tolist(), strict=True)))
 
-    def check_continuation(self) -> None:
-        pass
-
-    def is_interruption(self, error: Exception) -> bool:
-        return isinstance(error, ProcessLostError)
+    async def compute_plan(self, function: PlanComputation[T]) -> T:
+        return function(self._solver.screening_pool, lambda: None)
 
     def finish_plan_later(self, plan: LatePlan) -> None:
         self.late_plan = plan
@@ -132,38 +151,32 @@ class _Executor:
     async def take_late_warm_start(self, replaced: bytes | None) -> None:
         return None
 
-    async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
-        return self._solver.call_shards("reduce_feeders", list(zip(overrides, bus_voltage_pu.tolist(), strict=True)))
+    async def solve_case(self, case: Case, observe_point: PointObserver[_Result], *, defers_screening: bool) -> None:
+        solver, case = self._solver, case.attach_screening_pool(self._solver.screening_pool)
 
-    async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
-        options = choose_preliminary_options(self._solver.options)
-        return self._solve_case(case.attach_screening_pool(self.screening_pool), options, None, observe_path)[0]
+        def report_solution(each: IntermediateSolution) -> None:
+            capture = partial(self._capture_solution, case, each.build_result)
+            point = SolvePoint(each.number, each.precedes_run, each.has_deferred_screening, capture)
+            if _run_to_completion(observe_point(point)):
+                raise SolveStoppedError
 
-    async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
-        case = case.attach_screening_pool(self.screening_pool)
-        solved, node_parts, solve_seconds = self._solve_case(
-            case, self._solver.options, self._observe_iteration, observe_path
-        )
-        transmission = case.finalize_transmission(solved.master)
-        result = case.assemble_result(solved.master, transmission, solved.feeder_results, solve_seconds)
-        self.warm_start, self.files = solved.master.warm_start, result.join_files(node_parts)
-        return solved
-
-    def _solve_case(
-        self,
-        case: Case,
-        options: SolverOptions,
-        observe_iteration: Callable[[IterationReport], None] | None,
-        observe_path: PathObserver | None,
-    ) -> tuple[SolvedCase, list[bytes], float]:
-        """Return the solution, the feeders' node parts, and the seconds until the master had converged."""
-        solver, self.solve_id = self._solver, next(self._solver.solve_ids)
         solver.call_shards("begin_case", case.forecast.feeders)
-        master = case.solve_master(solver, solver.warm_start, observe_iteration, options, observe_path)
-        solve_seconds = time.perf_counter() - self._start_time
-        base_mva = case.forecast.transmission.base_mva
-        finalized = solver.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, self.solve_id)
-        return SolvedCase(master, [result for result, _ in finalized]), [part for _, part in finalized], solve_seconds
+        control = SolveControl(defers_screening, report_solution)
+        with suppress(SolveStoppedError):
+            master = case.solve_master(
+                solver, solver.warm_start, self._observe_iteration, solver.options, None, control
+            )
+            capture = partial(self._capture_solution, case, lambda: master)
+            await observe_point(SolvePoint(None, False, master.has_deferred_screening, capture))
+
+    async def _capture_solution(self, case: Case, build_result: Callable[[], MasterResult]) -> _Solution:
+        solver, master, solve_seconds = self._solver, build_result(), time.perf_counter() - self._start_time
+        self._solve_ids.append(solve_id := next(solver.solve_ids))
+        arguments = case.forecast.transmission.base_mva, solve_id, self._solve_ids
+        finalized = solver.call_shards("finalize_case", case.get_bus_voltages(master), *arguments)
+        _ = master.solution  # The prices need the master's state, which a solve that continues will change.
+        solved, node_parts = SolvedCase(master, [result for result, _ in finalized]), [part for _, part in finalized]
+        return _Solution(replace(case, screening=copy(case.screening)), solved, node_parts, solve_id, solve_seconds)
 
 
 def _run_to_completion(coroutine: Coroutine[None, None, T]) -> T:

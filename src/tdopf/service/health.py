@@ -170,6 +170,7 @@ class HealthProbe:
                 *_find_stale_grids(served, now),
                 *_find_shortages(served),
                 *_find_insecure_results(served),
+                *_find_incomplete_results(served),
                 *_find_new_emergencies(served),
             ],
         )
@@ -215,6 +216,14 @@ def _find_insecure_results(grids: list[GridRecord]) -> Iterator[str]:
     for grid in grids:
         if grid.latest and grid.latest.case.security is SecurityStatus.UNRESOLVED:
             yield f"in the latest result of grid {grid.name}, N-1 security is unresolved: see `tdopf contingencies`"
+
+
+def _find_incomplete_results(grids: list[GridRecord]) -> Iterator[str]:
+    for grid in grids:
+        if grid.latest and grid.latest.case.has_plan_error:
+            yield f"the latest result of grid {grid.name} has lost its plan to an internal error: see its warnings"
+        if grid.latest and grid.latest.case.is_cut_short:
+            yield f"the solve of the latest result of grid {grid.name} was cut short: see its warnings"
 
 
 def _find_new_emergencies(grids: list[GridRecord]) -> Iterator[str]:

@@ -62,6 +62,7 @@ class StepDetails:
     factorization_count: int  # The directions computed until one lay within the trust region.
     rejection_count: int  # The rounds whose replies rejected the step.
     worst_feeder_index: int | None  # Of the feeder with the largest residual.
+    worst_feeder_residual: float
 
 
 @dataclass(frozen=True, slots=True)

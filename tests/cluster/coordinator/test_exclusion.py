@@ -1,8 +1,10 @@
-"""Which contributions a failed case loses, and when an attempt with them is given up."""
+"""Which contributions a failed case loses, and by what evidence."""
 
 from datetime import UTC, datetime
+from itertools import cycle
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec import defstruct
 
@@ -10,13 +12,16 @@ from tdopf.client import Client
 from tdopf.cluster.catalog.contributions import MAX_TIMES_PER_FEEDER, MergeRecord, add_contribution
 from tdopf.cluster.catalog.records import Contribution
 from tdopf.cluster.catalog.transitions import count_interruptions, mark_restarted, mark_solving
-from tdopf.cluster.coordinator.cases.exclusion import TIMEOUT_FAILURE, compute_attempt_timeout, select_exclusions
+from tdopf.cluster.coordinator.cases.evidence import Causes, FeederEvidence
+from tdopf.cluster.coordinator.cases.exclusion import select_contributions
 from tdopf.cluster.inputs.contributions import find_named_feeders
-from tdopf.formats.forecast.reader import compute_forecast_digest
+from tdopf.model.violations import ViolatedLimits
+from tdopf.solver.interface import InfeasibleError
+from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import start_cluster
 from testbed.patching import patch_nodes
-from testbed.service import encode_forecast, format_interval, publish_forecast, write_grid
-from tests.support.contribution_faults import install_endless_attempts
+from testbed.service import format_interval, write_grid
+from tests.support.contribution_faults import STALL_FILE, install_stalling_feeder
 
 
 def create_contribution(feeder, minute=0):
@@ -27,28 +32,59 @@ def list_merged(record):
     return "".join(each.feeder for each in record.merged)
 
 
+def blame(certain="", probable=""):
+    return Causes(frozenset(certain), frozenset(probable))
+
+
 def test_each_failure_excludes_its_causes_and_the_third_excludes_all():
     record, remaining = MergeRecord(tuple(map(create_contribution, "abcde"))), []
-    assert list_merged(select_exclusions(record, "reason", {"other", None})) == ""
+    assert list_merged(select_contributions(record, "reason", blame("z"))) == ""
     for cause in "abc":
-        remaining.append(list_merged(record := select_exclusions(record, cause, {cause})))
+        remaining.append(list_merged(record := select_contributions(record, cause, blame(cause))))
     assert remaining == ["bcde", "cde", ""]
     assert (len(record.excluded), record.failures) == (5, ("a", "b", "c"))
+    assert select_contributions(record, "a", blame("a")) is None
+
+
+@pytest.mark.parametrize("first", [blame(), blame("b", "a"), blame("", "ab")])
+def test_rows_without_which_their_feeder_fails_return_once(first):
+    record = MergeRecord(tuple(map(create_contribution, "abr"))).exclude_feeders({"r": "revoked"})
+    record = select_contributions(select_contributions(record, "", first), "", blame("ar"))
+    assert list_merged(record) == "a" and len(record.excluded) == 2
+    record = select_contributions(record, "", blame("", "a"))
+    assert list_merged(record) == "" and select_contributions(record, "", blame("a")) is None
+
+
+def test_feeder_that_only_resists_the_cause_is_not_blamed():
+    def create_limits(value, bound, is_avoidable=True):
+        names = np.array([b""])
+        return ViolatedLimits("", names, names, *np.array([[value], [bound]], float), names, is_avoidable=is_avoidable)
+
+    violations = {"a": create_limits(14376, 646), "b": create_limits(0.9499992, 0.95), "": create_limits(9, 0)}
+    violations |= {"c": create_limits(0.9499, 0.95, False), "d": create_limits(0.8, 0.95)}
+    assert FeederEvidence("abcd").find_causes(InfeasibleError("feeder b", violations)) == blame("c", "ad")
+
+
+@pytest.mark.parametrize(
+    ("barrier_factor", "feeder_indices", "residual", "expected"),
+    [(1, [1], 0.1, "b"), (0.9, [1], 0.1, None), (1, [0, 1], 0.1, None), (1, [1], 1e-6, None)],
+    ids=["stall", "progress", "several feeders", "master"],
+)
+def test_only_a_feeder_whose_own_residual_stalls_the_solve_obstructs_it(
+    barrier_factor, feeder_indices, residual, expected
+):
+    evidence = FeederEvidence("ab")
+    for iteration, index in zip(range(60), cycle(feeder_indices)):
+        details = SimpleNamespace(worst_feeder_index=index, worst_feeder_residual=residual)
+        evidence.record_iteration(SimpleNamespace(barrier=barrier_factor**iteration, details=details))
+    assert evidence.find_obstructing_feeder() == expected
+    evidence.record_solution([])
+    assert evidence.find_obstructing_feeder() is None
 
 
 def test_feeders_are_found_in_reasons_and_in_problems():
     texts = ["infeasible: feeder north: line.a; of feeder f-2, and", "data row 3 (feeder 'Elm Road', element 'x')"]
     assert find_named_feeders(texts) == {"north", "f-2", "elm road"}
-
-
-@pytest.mark.parametrize(
-    ("count", "previous_seconds", "now", "expected"),
-    [(1, 5, 1000, 45), (1, 5, 1030, 30), (1, 31, 1000, None), (1, 5, 1080, None), (0, 5, 1000, None)],
-)
-def test_attempt_is_given_up_only_while_another_would_be_in_time(count, previous_seconds, now, expected):
-    previous = SimpleNamespace(received_at=0.0, restarted_at=700.0, finished_at=700.0 + previous_seconds)
-    case = SimpleNamespace(contribution_count=count, received_at=1000.0, deadline_seconds=90.0)
-    assert compute_attempt_timeout(SimpleNamespace(latest=SimpleNamespace(case=previous)), case, now) == expected
 
 
 def test_exclusions_do_not_count_as_interruptions():
@@ -66,15 +102,53 @@ def test_feeder_keeps_a_bounded_count_of_contributions():
     assert [each.forecast_time.minute for each in stored] == list(range(30 - MAX_TIMES_PER_FEEDER, 30))
 
 
-def test_case_whose_attempt_times_out_is_published_without_its_contributions(tmp_path):
+@pytest.fixture(scope="module")
+def switch_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("switches")
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory, switch_directory):
     with (
-        patch_nodes(tmp_path, install_endless_attempts),
-        start_cluster(tmp_path / "cluster", worker_count=1) as cluster,
-        Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
+        patch_nodes(switch_directory, install_stalling_feeder),
+        start_cluster(tmp_path_factory.mktemp("exclusion"), worker_count=1) as cluster,
+        Client(cluster.urls, cluster.tokens.admin, timeout=60) as connected,
     ):
-        client.add_grid(write_grid(tmp_path / "grid", "grid"))
-        client.contribute_rows("grid", b"feeder,element,scale\nradial,load.*,0.5\n", format_interval(0))
-        result = publish_forecast(client, "grid", 0)
-        assert result.summary.forecast_digest == compute_forecast_digest(encode_forecast())
-        reply = client.list_contributions("grid", "latest")
-        assert ([each.status for each in reply.contributions], reply.failures) == (["excluded"], (TIMEOUT_FAILURE,))
+        yield connected
+
+
+@pytest.mark.parametrize(("scale", "status"), [(0.5, "excluded"), (0.7, "merged")], ids=["changed", "harmless"])
+def test_stall_excludes_only_rows_that_change_their_feeder(client, tmp_path, switch_directory, scale, status):
+    grid = client.add_grid(write_grid(tmp_path / "grid", status)).grid.name
+    rows = f"feeder,element,scale\nradial,load.*,{scale}\nregulators,load.*,0.5\n"
+    client.contribute_rows(grid, rows.encode(), format_interval(0))
+    (switch_directory / STALL_FILE).touch()
+    case = client.submit_forecast(grid, b"feeder,element,scale\n*,load.*,0.7\n", format_interval(0), deadline=300)
+    assert client.wait_for_case(case).status == "published" and not (switch_directory / STALL_FILE).exists()
+    reply = client.list_contributions(grid, "latest")
+    assert [each.status for each in reply.contributions] == [status, "merged"]
+    assert len(reply.failures) == (status == "excluded")
+
+
+def test_mistaken_rows_do_not_exclude_a_neighbour_that_the_region_needs(client, tmp_path):
+    generate_grid(tmp_path, bus_count=30, feeder_count=8, node_range=(60, 200), forecast_count=0, process_count=1)
+    grid = client.add_grid(tmp_path).grid.name
+    rows = b"feeder,element,scale,p_mw\nf0004,load.*,0.8,\nf0008,load.ld15,,69.4\n"
+    client.contribute_rows(grid, rows, format_interval(0))
+    table = b"feeder,element,scale\n,bus.*,0.8\n*,load.*,0.8\nf0004,load.*,2.5\n"
+    assert (
+        client.wait_for_case(client.submit_forecast(grid, table, format_interval(0), deadline=300)).status
+        == "published"
+    )
+    reply = client.list_contributions(grid, "latest")
+    assert [each.status for each in reply.contributions] == ["merged", "excluded"] and len(reply.failures) == 1
+
+
+def test_rows_return_if_the_regions_own_fail_their_feeder(client, tmp_path, switch_directory):
+    grid = client.add_grid(write_grid(tmp_path / "grid", "needed")).grid.name
+    client.contribute_rows(grid, b"feeder,element,scale\nradial,load.*,0.5\n", format_interval(0))
+    (switch_directory / STALL_FILE).touch()
+    case = client.submit_forecast(grid, b"feeder,element,scale\nradial,load.*,20\n", format_interval(0), deadline=300)
+    case = client.wait_for_case(case)
+    assert (case.status, case.contribution_count, case.excluded_contribution_count) == ("published", 1, 0)
+    assert len(client.list_contributions(grid, "latest").failures) == 2

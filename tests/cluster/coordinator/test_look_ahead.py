@@ -1,6 +1,7 @@
 """Forecasts with advisory intervals on a cluster."""
 
 import io
+import time
 import uuid
 from contextlib import ExitStack
 
@@ -37,7 +38,7 @@ def switch_directory(tmp_path_factory):
 def cluster(tmp_path_factory, switch_directory):
     with (
         patch_nodes(switch_directory, install_plan_faults),
-        start_cluster(tmp_path_factory.mktemp("look-ahead"), use_relays=True) as running,
+        start_cluster(tmp_path_factory.mktemp("look-ahead"), use_relays=True, permits_plan_errors=True) as running,
     ):
         yield running
 
@@ -90,8 +91,8 @@ def test_plan_is_published_verified_and_replayed(cluster, client, grid, tmp_path
             == ("plan.parquet" in result.info.file_sizes)
             == (result is not replayed)
         )
-    # Only the first case needs a solve that calibrates the feeders.
-    assert warm.info.counters["attempt"] - cold.info.counters["attempt"] == 2 and warm.summary.warm_started
+    # The required solve also calibrates the feeders. Their reduction and the solve with the plan follow.
+    assert warm.info.counters["attempt"] - cold.info.counters["attempt"] == 3 and warm.summary.warm_started
     assert client.read_initial_state(grid, cold.case.case_id) == replayed.read_file("initial_state.parquet")
     plan = warm.read_table("plan")
     assert plan.p_mw[plan.element == "gen.2"].tolist() == pytest.approx([50, 60, 80], abs=0.01)
@@ -111,18 +112,46 @@ def test_failed_plan_is_reported_and_loses_no_interval(cluster, client, grid, sw
     assert result.summary.look_ahead_minutes == 0 and get_output_mw(result) == pytest.approx(30, abs=0.01)
     assert any(warning.startswith(policy.FALLBACK_WARNING) for warning in result.summary.warnings)
     assert read_metric(cluster, "latest_plan_fallback", grid) == 1
+    wait_until(lambda: any(f"{grid} has lost its plan" in warning for warning in client.get_health().warnings))
     assert wait_for_result(client, client.replay_case(grid, result.case.case_id)).summary.look_ahead_minutes == 0
     assert wait_for_result(client, submit_table(client, grid, 1)).summary.look_ahead_minutes == 25
     assert read_metric(cluster, "latest_plan_fallback", grid) == 0
 
 
 def test_case_does_not_wait_for_a_late_plan_and_the_next_one_starts_from_it(client, grid, switch_directory):
+    (switch_directory / STARTED_FILE).unlink(missing_ok=True)
     with activate_switch(switch_directory, PAUSE_SWITCH), activate_switch(switch_directory, TIMEOUT_SWITCH):
         summary = wait_for_result(client, submit_table(client, grid, 0)).summary
-    assert summary.look_ahead_minutes == 0 and "the plan was not ready" in " ".join(summary.warnings)
+    assert summary.look_ahead_minutes == 0 and "no time for the plan" in " ".join(summary.warnings)
     assert (
         wait_for_result(client, submit_table(client, grid, 1)).summary.solve_path[0].startswith("plan_warm:converged")
     )
+
+
+def test_plan_that_hangs_is_left_at_the_deadline_and_ends_with_its_grid(client, grid, switch_directory):
+    def is_plan_running():
+        (switch_directory / STARTED_FILE).unlink(missing_ok=True)
+        time.sleep(1)
+        return (switch_directory / STARTED_FILE).exists()
+
+    wait_for_result(client, submit_table(client, grid, 0))  # It loads the kernels.
+    with (
+        activate_switch(switch_directory, PAUSE_SWITCH),
+        activate_switch(switch_directory, plan_faults.CHECKING_SWITCH),
+    ):
+        result = wait_for_result(client, client.submit_forecast(grid, TABLE.encode(), format_interval(1), deadline=40))
+        assert result.summary.look_ahead_minutes == 0 and result.summary.warm_started
+        wait_until(is_plan_running)
+        client.delete_grid(grid)
+        wait_until(lambda: not is_plan_running())
+
+
+def test_batch_study_without_memory_for_its_plan_is_solved_again(client, grid, switch_directory):
+    (switch_directory / plan_faults.SINGLE_FAILURE_FILE).touch()
+    batch = client.wait_for_batch(client.submit_batch(grid, [TABLE.encode()]))
+    (row,) = client.get_batch_summary(grid, batch.batch_id)
+    assert not (switch_directory / plan_faults.SINGLE_FAILURE_FILE).exists()
+    assert client.get_result(grid, row.case_id).summary.look_ahead_minutes == 25
 
 
 def test_interruptions_drop_the_plan_of_a_study_but_not_in_a_batch(client, grid, switch_directory):

@@ -43,11 +43,20 @@ class MergeRecord(Struct, frozen=True):
     merged: Contributions = ()
     excluded: tuple[Exclusion, ...] = ()
     failures: tuple[str, ...] = ()  # Why each attempt with more contributions ended.
+    # The excluded feeders whose rows return if the case fails there without them. An older host may drop this.
+    suspended: tuple[str, ...] = ()
+    has_readmitted: bool = False  # That happens once.
 
     def exclude_feeders(self, reasons: Mapping[str, str]) -> "MergeRecord":
         exclusions = [Exclusion(each, reasons[each.feeder]) for each in self.merged if each.feeder in reasons]
         merged = tuple(each for each in self.merged if each.feeder not in reasons)
         return replace(self, merged=merged, excluded=(*self.excluded, *exclusions))
+
+    def readmit_feeders(self, feeders: Collection[str]) -> "MergeRecord":
+        returned = [each.contribution for each in self.excluded if each.contribution.feeder in feeders]
+        merged = tuple(sorted((*self.merged, *returned), key=lambda each: each.feeder))
+        excluded = tuple(each for each in self.excluded if each.contribution.feeder not in feeders)
+        return replace(self, merged=merged, excluded=excluded, suspended=(), has_readmitted=True)
 
     def exclude_all(self, reason: str) -> "MergeRecord":
         return self.exclude_feeders(dict.fromkeys((each.feeder for each in self.merged), reason))

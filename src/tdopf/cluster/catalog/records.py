@@ -100,6 +100,8 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     submitted_by: str | None = None  # The name of the token. An older host may drop it.
     look_ahead_minutes: float = 0.0
     has_plan_fallback: bool = False  # It has advisory intervals, but was solved without a plan.
+    has_plan_error: bool = False  # The cause is a defect or a lack of memory. An older host may drop this and the next.
+    is_cut_short: bool = False  # Its result is the incumbent of a solve that did not end.
     # Set if a forecast had contributions, which needs every host upgraded. ``forecast`` is then the merged table.
     submitted_forecast: BlobRef | None = None  # Only if it differs from ``forecast``.
     contributions: BlobRef | None = None  # A MergeRecord.

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import logging
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -13,7 +13,6 @@ from tdopf.cluster.catalog.errors import GridDeletedError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
-from tdopf.cluster.coordinator.cases.exclusion import TIMEOUT_FAILURE, compute_attempt_timeout, exclude_contributions
 from tdopf.cluster.coordinator.cases.executor import TRANSIENT_ERRORS
 from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
@@ -24,7 +23,6 @@ from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableErr
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.model.case_status import CaseStatus
@@ -46,7 +44,8 @@ async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInpu
     grid = await services.catalog.get_grid(leadership.grid)
     replicator = Replicator(leadership, services.membership, await _load_target(inputs, grid), grid.incarnation)
     leader = _GridLeader(services, grid.id, leadership, inputs, replicator)
-    with services.background_control.control_replicator(replicator):
+    with services.background_control.control_replicator(replicator), ExitStack() as term:
+        term.callback(inputs.late_plans.cancel_plan)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(replicator.replicate_forever())
             tasks.create_task(leader.report_health())
@@ -110,14 +109,7 @@ class _GridLeader:
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return
         runner = CaseRunner(self._services, self._create_owner(grid, case), self._inputs, grid, case)
-        try:
-            async with asyncio.timeout(compute_attempt_timeout(grid, case, CLUSTER_CLOCK.get_time())) as timeout:
-                await run_until_first_completes(runner.finish_case(), self._wait_until_abandoned(case, change_count))
-        except TimeoutError:
-            if not timeout.expired():
-                raise
-            failed = transitions.mark_failed(case, TIMEOUT_FAILURE, CLUSTER_CLOCK.get_time())
-            await exclude_contributions(self._services, self._leadership, self._inputs, grid.id, failed)
+        await run_until_first_completes(runner.finish_case(), self._wait_until_abandoned(case, change_count))
         self._services.background.start(self._advance_mark())
 
     async def _wait_until_abandoned(self, case: CaseRecord, change_count: int) -> None:

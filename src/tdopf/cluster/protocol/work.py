@@ -88,6 +88,8 @@ class Finalize(Struct, frozen=True, tag=True):
     base_mva: float
     keeps_warm_start: bool
     stores_nodes: bool = True  # If not, the node voltages are only verified.
+    solve_id: int = 0  # The label of the warm starts; by default the attempt's.
+    kept_solve_ids: tuple[int, ...] = ()  # The case's earlier solutions that may be published instead of this one.
 
 
 class ConfirmStorage(Finalize, frozen=True, tag=True):

@@ -306,8 +306,9 @@ class Session:
         result, node_part = state.feeder.finalize_case(float(row[0]), task.base_mva)
         if task.keeps_warm_start:
             state.feeder.share_formulation()
-            warm_start = WarmStart(self.tag.solve_id, state.feeder.solver.get_warm_start())
-            self._loop.call_soon_threadsafe(self._replicas.warm_starts.propose_warm_start, state.setup.key, warm_start)
+            warm_start = WarmStart(task.solve_id or self.tag.solve_id, state.feeder.solver.get_warm_start())
+            propose = self._replicas.warm_starts.propose_warm_start
+            self._loop.call_soon_threadsafe(propose, state.setup.key, warm_start, task.kept_solve_ids)
         return result, node_part, state.cpu_seconds
 
 

@@ -1,280 +1,338 @@
-"""Solves a case with its plan if that is possible, and otherwise without: a plan never loses an interval.
+"""The order of a case's work under its one deadline: no option costs an interval.
 
-1. The feeders are reduced. If the last result has not calibrated them, a solve without a plan does.
-2. The plan is solved, and its terms are added to the initial state.
-3. The binding case is solved and verified like any other.
-4. After publication, a large secured plan is screened for the N-1 rows of the next one.
+1. The *required solve* has no plan, and converges before it screens an outage. Its solution is the first incumbent.
+   If the case has no further work, this is its only solve. Without a deadline, it runs only to calibrate the feeders.
+2. The feeders are reduced, and the plan is solved. If that is slow, the case is meanwhile solved without it.
+3. The *whole solve* has the plan's terms, and screens as early as it likes. It starts from the last published result,
+   so its numbers do not depend on how far the other solves have come.
+4. After publication, a late plan is finished, and a large secured one is screened for the N-1 rows of the next one.
+
+At the cutoff, or after a failure of optional work, the incumbent is published. See journal/decisions/one-deadline.md.
 """
 
+import asyncio
 import logging
-from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
-from time import monotonic
-from typing import Protocol, TypeVar
-
-import numpy as np
+from itertools import count
+from typing import Generic
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
-from tdopf.model.arrays import FloatArray
+from tdopf.formats.forecast.plan_rows import StopPoint, add_stop_point, read_stop_point
+from tdopf.formats.result.encoding import encode_table
+from tdopf.formats.result.files import decode_table
 from tdopf.model.element_index import GridIndex
-from tdopf.model.forecast import Forecast, OverrideTable, join_advisory_overrides
-from tdopf.model.plan import Horizon, Plan, PlanFailure
+from tdopf.model.forecast import Forecast
+from tdopf.results.case_executor import CaseExecutor, Result_co, SolvePoint
+from tdopf.results.incumbent import Candidate, Incumbent
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
 from tdopf.results.look_ahead.acceptance import revise_terms
-from tdopf.results.look_ahead.horizon import ExactFeeders, record_exact_feeders
+from tdopf.results.look_ahead.plan_job import PlanJob, PlanState
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner, compute_inputs_digest
-from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.look_ahead.time_budget import TimeBudget
-from tdopf.results.screening import ScreeningPool
+from tdopf.results.pipeline import VerificationError
 from tdopf.results.solved_case import SolvedCase
-from tdopf.solver.interface import SolveError
-from tdopf.solver.master.path import Outcome, SolvePath
-from tdopf.solver.options import SolverOptions
+from tdopf.solver.interface import ConvergenceError, SolveError
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
-
 FALLBACK_WARNING = "the case is solved without its look-ahead plan"
-_SECURITY_TIME_FACTOR = 1.5  # A secured solve is expected to take this multiple of the preliminary one's time.
-_PRELIMINARY_SEARCH_DIVISOR = 4
-
-# It is called after every iteration of the master, and may raise ``SolveError`` to abandon the solve.
-PathObserver = Callable[[SolvePath], None]
-
-
-@dataclass(frozen=True, slots=True)
-class LatePlan:
-    """The part of a plan that follows its case, and only improves the next plan's warm start."""
-
-    replaced: bytes | None  # The warm start in its case's ``PlanState``. A case with another one ignores this plan.
-    # It screens with that pool, calls the second argument between iterations, and returns the new warm start.
-    finish: Callable[[ScreeningPool, Callable[[], None]], bytes | None]
+STOP_WARNING = "the solve was cut short, so this verified result may cost more or be less secure than a complete one"
+PLAN_ERROR_MESSAGE = "internal error in a plan"
+_LATE_PLAN_REASON = "the deadline left no time for the plan and a solve with it"
+_LATE_SOLVE_REASON = "its deadline left no time for the rest"
+_REPLAY_REASON = "its initial state records that"
 
 
 @dataclass(frozen=True, slots=True)
-class PlanState:
-    """What one published case passes to the next one's plan."""
-
-    exact_feeders: ExactFeeders | None = None
-    warm_start: bytes | None = None
-    solve_seconds: float = 0.0  # Of its binding solve, unless that was cold.
-
-
-class CaseExecutor(Protocol):
-    """Runs the steps of one case, in local processes or on workers."""
-
-    @property
-    def screening_pool(self) -> ScreeningPool: ...
-
-    async def compute(self, function: Callable[[], T]) -> T:
-        """Call ``function``, which may block."""
-
-    def start_planning(self) -> None:
-        """Count the time until the next ``solve_binding`` as the plan's."""
-
-    def limit_time(self, seconds: float) -> AbstractAsyncContextManager[object]:
-        """Raise ``TimeoutError`` if the block still waits after ``seconds``, even for a computation."""
-
-    def check_continuation(self) -> None:
-        """Within ``compute``: pause for more urgent work, or raise if the case has ended."""
-
-    def is_interruption(self, error: Exception) -> bool:
-        """Return whether ``error`` says nothing about the case, which will be started again."""
-
-    def finish_plan_later(self, plan: LatePlan) -> None:
-        """Finish ``plan`` once this case has ended, if there is a next case to gain from it."""
-
-    async def take_late_warm_start(self, replaced: bytes | None) -> bytes | None:
-        """Wait for the plan of an earlier ``finish_plan_later``, if there is one with that ``replaced``."""
-
-    async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> Sequence[ReducedFeeder]: ...
-
-    async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
-        """Solve ``case`` with ``choose_preliminary_options``, and leave no trace of it."""
-
-    async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
-        """Solve and verify ``case``, or raise ``SolveError``. The result of the last call is the one to publish."""
+class CaseOutcome(Generic[Result_co]):
+    result: Result_co
+    plan_state: PlanState | None
+    has_plan_fallback: bool  # The forecast has advisory intervals, but the result has no plan.
+    is_cut_short: bool  # The result has a ``StopPoint``.
+    has_plan_error: bool  # A defect, and not the case's data or its deadline, has cost it its plan.
 
 
-class _NoPlanError(SolveError):
-    pass
-
-
-class _LatePlanError(SolveError):
-    pass
-
-
-def choose_preliminary_options(options: SolverOptions) -> SolverOptions:
-    """That solve only calibrates the feeders. In a large grid, its searches would take the plan's time."""
-    return replace(options, search_work_limit=options.search_work_limit // _PRELIMINARY_SEARCH_DIVISOR)
+class _NoTimeError(SolveError):
+    """Less time is left than this case has needed for such a solve."""
 
 
 async def execute_case(
-    executor: CaseExecutor,
+    executor: CaseExecutor[Result_co],
     index: GridIndex,
     forecast: Forecast,
     state: InitialState | None,
     identity: CaseIdentity,
     previous: PlanState | None,
     budget: TimeBudget,
-) -> PlanState | None:
-    """End with a successful ``executor.solve_binding``, or raise the error of the case without a plan.
+) -> CaseOutcome[Result_co]:
+    """Return the result to publish, or raise the error of the case without a plan.
 
     A ``state`` that has the plan of this very model and forecast is a replay's, and is not planned again.
     """
-    started = monotonic()
     if state and state.plan and state.plan.inputs_digest != compute_inputs_digest(identity):
         state = await executor.compute(partial(replace_plan_rows, index, state, None))
     case = await executor.compute(partial(create_case, index.header, forecast, state, identity))
-    if not forecast.advisory or case.plan_terms:
-        await executor.solve_binding(case, None)
-        return None
-    previous = previous or PlanState()
-    builder = Planner(index, forecast, state, case)
-    planner = _Planner(executor, builder, builder.case, previous, started, budget, previous.solve_seconds)
-    try:
-        solved = await planner.solve_with_plan()
-    except Exception as error:
-        if executor.is_interruption(error):
+    return await _CaseWork(executor, Planner(index, forecast, state, case), previous, budget).find_outcome()
+
+
+class _CaseWork(Generic[Result_co]):
+    def __init__(
+        self, executor: CaseExecutor[Result_co], planner: Planner, previous: PlanState | None, budget: TimeBudget
+    ) -> None:
+        self._executor, self._planner, self._case, self._budget = executor, planner, planner.case, budget
+        self._incumbent: Incumbent[Result_co] = Incumbent(budget)
+        self._solve_indices = count()
+        self._plan_job: PlanJob | None = None  # Unless the case has no advisory intervals, or has its terms already.
+        self._plan_reason, self._stop_reason = _LATE_PLAN_REASON, _LATE_SOLVE_REASON
+        if self._case.plan_terms:
+            self._plan_reason = _REPLAY_REASON
+        elif planner.forecast.advisory:
+            self._plan_job = PlanJob(executor, planner, previous or PlanState())
+        self._has_plan_error = False
+        self._is_required_solve_stopped = False
+        # How long the required solve has taken until its first solution, and until its last one.
+        self._first_solution_seconds = self._last_solution_seconds = 0.0
+        self._unplanned: Candidate[Result_co] | SolveError | None = None  # The end of the whole solve without a plan.
+
+    async def find_outcome(self) -> CaseOutcome[Result_co]:
+        job = self._plan_job
+        try:
+            candidate = await (self._solve_until_cutoff() if self._budget.is_limited else self._solve_and_verify())
+            plan_state = await job.conclude_plan(candidate.solution.solved) if job else None
+        except BaseException:
+            if job:
+                job.cancel_plan()
             raise
-        if not isinstance(error, SolveError):
-            logger.exception("unexpected error in a plan", extra={"grid": index.header.name})
-        solved = await planner.solve_without_plan(str(error) if isinstance(error, SolveError) else repr(error))
-    return await executor.compute(partial(planner.record_state, solved))
+        assert candidate.result
+        lacks_plan = bool(self._planner.forecast.advisory) and not candidate.result.summary["look_ahead_minutes"]
+        return CaseOutcome(candidate.result, plan_state, lacks_plan, candidate.is_cut_short, self._has_plan_error)
 
-
-@dataclass
-class _Planner:
-    _executor: CaseExecutor
-    _planner: Planner
-    _case: Case  # Without a plan.
-    _previous: PlanState
-    _started: float
-    _budget: TimeBudget
-    _solve_seconds: float  # The expected duration of a binding solve.
-    _reduced: Sequence[ReducedFeeder] = ()
-    _warm_start: bytes | None = None  # Of the newest plan.
-    _horizon: Horizon | None = None
-
-    async def solve_with_plan(self) -> SolvedCase:
-        executor, budget, self._warm_start = self._executor, self._budget, self._previous.warm_start
-        if not budget.permits_plan():
-            raise _NoPlanError(f"the case was interrupted {budget.start_count} times")
-        executor.start_planning()
+    async def _solve_until_cutoff(self) -> Candidate[Result_co]:
+        solving, cutoff = map(asyncio.create_task, (self._solve_or_fall_back(), self._incumbent.wait_for_cutoff()))
         try:
-            async with executor.limit_time(
-                budget.compute_plan_timeout(self._solve_seconds) - self._get_elapsed_seconds()
-            ):
-                exact = await self._reduce_feeders() if self._case.header.feeder_names else None
-                self._warm_start = await executor.take_late_warm_start(self._warm_start) or self._warm_start
-                horizon, plan = await executor.compute(partial(self._solve_plan, exact))
-        except (TimeoutError, _LatePlanError):
-            if self._horizon:
-                executor.finish_plan_later(LatePlan(self._warm_start, partial(self._finish_late_plan, self._horizon)))
-            raise self._create_late_error() from None
-        self._warm_start = plan.warm_start
-        if plan.refit_rows:
-            executor.finish_plan_later(LatePlan(plan.warm_start, partial(self._screen_plan, plan)))
+            await asyncio.wait([solving, cutoff], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            is_solved = solving.done()
+            await _cancel_tasks(solving, cutoff)
+        candidate = solving.result() if is_solved else self._incumbent.get_best_candidate()
+        assert candidate
+        return candidate
+
+    async def _solve_or_fall_back(self) -> Candidate[Result_co]:
+        """Return the whole result or, if that has failed, the incumbent."""
         try:
-            return await self._apply_plan(horizon, plan)
+            return await self._solve_and_verify()
+        except Exception as error:
+            # Another start can still reach the whole result.
+            if not isinstance(error, SolveError) and self._budget.has_spare_time():
+                raise
+            if not isinstance(error, _NoTimeError):
+                logger.warning("a solve has failed", extra={"grid": self._case.header.name, "error": repr(error)})
+                self._stop_reason = str(error) if isinstance(error, SolveError) else repr(error)
+            await self._incumbent.verify_candidates()
+            if not (candidate := self._incumbent.get_best_candidate()):
+                raise
+        await candidate.verify_result()  # With the reasons that are known by now.
+        return candidate
+
+    async def _solve_and_verify(self) -> Candidate[Result_co]:
+        """Return the result that the case has without a deadline, or the one without its plan."""
+        case, job = self._case, self._plan_job
+        if case.plan_terms and (stop := await self._executor.compute(partial(_read_stop_point, case))):
+            return await self._repeat_stopped_solve(stop)
+        if job and not self._budget.permits_plan():
+            job, self._plan_reason = None, f"the case was interrupted {self._budget.start_count} times"
+        if self._budget.is_limited or (job and job.needs_calibration):
+            await self._solve_required(job)
+        if job and (planned := await self._try_plan(job)):
+            return planned
+        unplanned = await self._solve_unplanned()
+        await unplanned.verify_result()  # With the reason for which it has no plan.
+        return unplanned
+
+    async def _repeat_stopped_solve(self, stop: StopPoint) -> Candidate[Result_co]:
+        async def observe_point(point: SolvePoint[Result_co]) -> bool:
+            if point.number in (stop.solution_number, None):
+                candidates.append(await self._create_candidate(self._case, 0, point))
+            return bool(candidates)
+
+        candidates: list[Candidate[Result_co]] = []
+        self._stop_reason = _REPLAY_REASON
+        await self._executor.solve_case(self._case, observe_point, defers_screening=stop.defers_screening)
+        await candidates[0].verify_result()
+        return candidates[0]
+
+    async def _solve_required(self, job: PlanJob | None) -> None:
+        """Stop at the first solution if another solve follows and there is spare time; otherwise solve to the end."""
+        case, budget, solve_index = self._case, self._budget, next(self._solve_indices)
+        start_seconds = budget.get_elapsed_seconds()
+
+        async def observe_point(point: SolvePoint[Result_co]) -> bool:
+            self._last_solution_seconds = budget.get_elapsed_seconds() - start_seconds
+            self._first_solution_seconds = self._first_solution_seconds or self._last_solution_seconds
+            is_end, is_followed = not point.number, bool(job) or point.has_deferred_screening
+            if not (is_end or point.precedes_run or case.screening):
+                return False  # The same solution is reported again at once.
+            may_stop = is_followed and not is_end and budget.has_spare_time()
+            is_candidate = may_stop or point.precedes_run or (is_end and is_followed)
+            if not (is_end or is_candidate or (job and job.needs_calibration)):
+                return False
+            candidate = await self._create_candidate(case, solve_index, point)
+            if job and job.needs_calibration:
+                job.calibration = candidate.solution.solved
+            if not candidate.is_cut_short:
+                self._unplanned = candidate
+            if is_end and not is_followed:
+                await candidate.verify_result()  # This overlaps the workers' storage of their parts.
+            elif budget.is_limited and is_candidate:
+                may_stop &= await self._incumbent.add_candidate(candidate)
+            self._is_required_solve_stopped = may_stop
+            return may_stop
+
+        try:
+            await self._executor.solve_case(case, observe_point, defers_screening=True)
+        except ConvergenceError as error:
+            if not case.screening:  # With early screenings, the runs would differ.
+                self._unplanned = error
+
+    async def _try_plan(self, job: PlanJob) -> Candidate[Result_co] | None:
+        """Return the verified result with the plan, or record why there is none."""
+        try:
+            self._executor.start_planning()
+            await job.reduce_feeders()
+            applied = await (self._wait_for_plan(job) if self._budget.is_limited else job.solve_plan())
+            try:
+                return await self._apply_plan(applied)
+            except _NoTimeError:
+                raise
+            except SolveError as error:
+                if isinstance(error, VerificationError):
+                    self._record_plan_error()
+                raise SolveError(f"with its terms, the binding interval failed: {error}") from error
+        except _NoTimeError:
+            pass
         except SolveError as error:
-            raise _NoPlanError(f"with its terms, the binding interval failed: {error}") from error
+            self._plan_reason = str(error)
+        except Exception as error:
+            if self._executor.is_interruption(error):
+                raise
+            self._record_plan_error()
+            self._plan_reason = repr(error)
+        return None
 
-    async def _apply_plan(self, horizon: Horizon, plan: Plan) -> SolvedCase:
-        applied = AppliedPlan(horizon, plan, self._reduced)
+    def _record_plan_error(self) -> None:
+        logger.exception(PLAN_ERROR_MESSAGE, extra={"grid": self._case.header.name})
+        self._has_plan_error = True
+
+    async def _wait_for_plan(self, job: PlanJob) -> AppliedPlan:
+        """Once the spare time has ended, the idle workers complete what the required solve has left."""
+        budget, planning = self._budget, job.start_plan()
+
+        async def wait_until(time: float) -> bool:
+            await asyncio.wait([planning], timeout=budget.get_seconds_until(time))
+            return planning.done() and not planning.exception()
+
+        if self._is_required_solve_stopped and not await wait_until(budget.spare_end_time):
+            solving = asyncio.create_task(self._solve_beside_plan())
+            try:
+                if not await wait_until(budget.switch_end_time):
+                    await solving
+            finally:
+                await _cancel_tasks(solving)
+            self._executor.start_planning()
+        await wait_until(budget.cutoff_time - self._first_solution_seconds)
+        if not planning.done():
+            raise _NoTimeError(_LATE_SOLVE_REASON)
+        return planning.result()
+
+    async def _solve_beside_plan(self) -> None:
+        try:
+            await self._incumbent.add_candidate(await self._solve_unplanned())
+        except SolveError as error:
+            self._unplanned = error
+
+    async def _apply_plan(self, applied: AppliedPlan) -> Candidate[Result_co]:
         while True:
             case = await self._executor.compute(partial(self._planner.create_planned_case, applied))
+            revise = partial(revise_terms, applied, case)
             try:
-                solved = await self._solve_binding(case, self._check_binding_time)
-                if not ((revised := revise_terms(applied, case, solved)) and self._has_time_for_solves(1)):
-                    return solved
+                candidate = await self._solve_whole(case, revise)
+            except _NoTimeError:
+                raise
             except SolveError as error:
-                if not ((revised := revise_terms(applied, case, error)) and self._has_time_for_solves(2)):
+                if not (revised := revise(error)):
                     raise
+            else:
+                if not (revised := revise(candidate.solution.solved)):
+                    return candidate
             applied = revised
 
-    def _has_time_for_solves(self, count: int) -> bool:
-        return self._budget.permits_solves(self._get_elapsed_seconds(), count * self._solve_seconds)
+    async def _solve_unplanned(self) -> Candidate[Result_co]:
+        if isinstance(self._unplanned, SolveError):
+            raise self._unplanned
+        self._unplanned = self._unplanned or await self._solve_whole(self._case)
+        return self._unplanned
 
-    async def solve_without_plan(self, reason: str) -> SolvedCase:
-        case = await self._executor.compute(
-            partial(self._planner.create_unplanned_case, f"{FALLBACK_WARNING}: {reason}")
-        )
-        return await self._solve_binding(case, None)
+    async def _solve_whole(
+        self, case: Case, revise: Callable[[SolvedCase], object] = lambda _: None
+    ) -> Candidate[Result_co]:
+        """Return the end of the solve. A solution for which ``revise`` has other terms is not verified."""
+        budget, solve_index = self._budget, next(self._solve_indices)
+        # Any solution with a plan is a gain. Without one, only a solution beyond those of the required solve is.
+        expected_seconds = self._last_solution_seconds if case is self._case else self._first_solution_seconds
+        if self._incumbent.has_candidate and budget.get_seconds_until(budget.cutoff_time) < expected_seconds:
+            raise _NoTimeError(_LATE_SOLVE_REASON)
 
-    def record_state(self, solved: SolvedCase) -> PlanState:
-        solve_seconds = self._solve_seconds if solved.master.statistics.warm_started else 0.0
-        return PlanState(self._record_feeders(solved), self._warm_start, solve_seconds)
+        async def observe_point(point: SolvePoint[Result_co]) -> bool:
+            if not point.number:
+                candidates.append(candidate := await self._create_candidate(case, solve_index, point))
+                if not revise(candidate.solution.solved):
+                    await candidate.verify_result()
+            elif point.precedes_run and budget.is_limited:
+                candidate = await self._create_candidate(case, solve_index, point)
+                if not revise(candidate.solution.solved):
+                    await self._incumbent.add_candidate(candidate)
+            return False
 
-    async def _solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
-        started = monotonic()
-        solved = await self._executor.solve_binding(case, observe_path)
-        self._solve_seconds = monotonic() - started
-        return solved
+        candidates: list[Candidate[Result_co]] = []
+        await self._executor.solve_case(case, observe_point, defers_screening=False)
+        return candidates[0]
 
-    def _record_feeders(self, solved: SolvedCase) -> ExactFeeders | None:
-        if not self._reduced:
-            return None
-        header, digest = self._case.header, self._case.identity.model_digest
-        return record_exact_feeders(header, digest, self._reduced, solved.master, solved.feeder_results)
+    async def _create_candidate(
+        self, case: Case, solve_index: int, point: SolvePoint[Result_co]
+    ) -> Candidate[Result_co]:
+        stop = StopPoint(point.number, point.has_deferred_screening)
+        is_cut_short = any(stop)
+        describe = partial(self._describe_case, case, stop if is_cut_short else None)
+        return Candidate(solve_index, await point.capture_solution(), is_cut_short, describe)
 
-    async def _reduce_feeders(self) -> ExactFeeders | None:
-        """Return the solution that calibrates them."""
-        executor, case, exact = self._executor, self._case, self._previous.exact_feeders
-        if exact and exact.model_digest == case.identity.model_digest:
-            await self._reduce_at_voltages(exact.voltage_pu)
-            return exact
-        # Security moves the feeders little, and would take most of this solve's time.
-        header = replace(case.header, settings=replace(case.header.settings, security=None))
-        solved = await executor.solve_preliminary(replace(case, header=header), self._check_plan_time)
-        self._solve_seconds = self._get_elapsed_seconds() * (_SECURITY_TIME_FACTOR if case.screening else 1.0)
-        await self._reduce_at_voltages(case.get_bus_voltages(solved.master))
-        return await executor.compute(partial(self._record_feeders, solved))
+    async def _describe_case(self, case: Case, stop: StopPoint | None) -> Case:
+        """Return ``case`` with warnings about what its result lacks, and the initial state that repeats it."""
+        warnings = []
+        if self._planner.forecast.advisory and not (case.plan_terms and case.plan_terms.look_ahead_minutes):
+            warnings.append(f"{FALLBACK_WARNING}: {self._plan_reason}")
+        if stop:
+            warnings.append(f"{STOP_WARNING}: {self._stop_reason}")
+        if not warnings:
+            return case
 
-    async def _reduce_at_voltages(self, voltage_pu: FloatArray) -> None:
-        self._check_plan_time(None)
-        overrides = join_advisory_overrides(self._case.forecast)
-        self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
+        def encode_initial_state() -> bytes | None:
+            table = (case if case.plan_terms else self._planner.create_unplanned_case()).initial_state
+            if table and stop and not (case is self._case and case.plan_terms and stop == _read_stop_point(case)):
+                return encode_table(add_stop_point(decode_table(table), stop))
+            return table
 
-    def _solve_plan(self, exact: ExactFeeders | None) -> tuple[Horizon, Plan]:
-        horizon = self._horizon = self._planner.build_horizon(self._reduced, exact)
+        forecast = replace(case.forecast, warnings=(*case.forecast.warnings, *warnings))
+        return replace(case, forecast=forecast, initial_state=await self._executor.compute(encode_initial_state))
 
-        def check_continuation() -> None:
-            self._executor.check_continuation()
-            self._check_plan_time(None)
 
-        plan = self._planner.solve_horizon(horizon, self._warm_start, self._executor.screening_pool, check_continuation)
-        if isinstance(plan, PlanFailure):
-            raise _NoPlanError(plan.reason)
-        return horizon, plan
+def _read_stop_point(case: Case) -> StopPoint | None:
+    return read_stop_point(decode_table(case.initial_state)) if case.initial_state else None
 
-    def _finish_late_plan(
-        self, horizon: Horizon, pool: ScreeningPool, check_continuation: Callable[[], None]
-    ) -> bytes | None:
-        check_continuation()
-        plan = self._planner.solve_horizon(horizon, self._warm_start, pool, check_continuation)
-        return self._screen_plan(plan, pool, check_continuation) if isinstance(plan, Plan) else None
 
-    def _screen_plan(self, plan: Plan, pool: ScreeningPool, check_continuation: Callable[[], None]) -> bytes:
-        check_continuation()
-        return self._planner.screen_plan(plan, pool)
-
-    def _get_elapsed_seconds(self) -> float:
-        return monotonic() - self._started
-
-    def _create_late_error(self) -> SolveError:
-        return _LatePlanError(
-            f"the plan was not ready within {self._budget.compute_plan_limit(self._solve_seconds):.3g} s"
-        )
-
-    def _check_plan_time(self, _: SolvePath | None) -> None:
-        if self._get_elapsed_seconds() > self._budget.compute_plan_limit(self._solve_seconds):
-            raise self._create_late_error()
-
-    def _check_binding_time(self, path: SolvePath) -> None:
-        has_failed = any(entry.outcome is Outcome.FAILED for entry in path.entries)
-        if has_failed and not self._budget.permits_failed_run(self._get_elapsed_seconds()):
-            raise _NoPlanError("a run has failed, and the deadline is near")
+async def _cancel_tasks(*tasks: asyncio.Task[object]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,35 +1,55 @@
-"""How a case with advisory intervals divides the time until its deadline. Times count from the case's start."""
+"""The one time budget of a case. It decides where work stops, and never changes a number.
 
+See journal/decisions/one-deadline.md.
+"""
+
+import asyncio
 from dataclasses import dataclass
 from math import inf
 
-_PLAN_FRACTION = 0.4
-_GRACE_FRACTION = 0.05  # For the plan to notice its limit, and to return a solution that it already has.
-_FAILED_RUN_FRACTION = 0.6
-_SOLVE_MARGIN_FACTOR = 2.0  # Times the expected duration of a binding solve.
+_SPARE_FRACTION = 0.25
+_SWITCH_FRACTION = 0.5
+_COMMIT_FRACTION = 0.05
+_COMMIT_SECONDS_RANGE = (0.5, 5.0)  # The incumbent is stored already, so only its manifest and its commit remain.
 _MAX_START_COUNT = 2  # If this many coordinators have not finished a case, its plan may be what ends them.
 
 
 @dataclass(frozen=True, slots=True)
 class TimeBudget:
-    remaining_seconds: float = inf
+    """Times are those of the event loop. Without a deadline they are infinite, and no loop is needed."""
+
+    start_time: float = 0.0
+    seconds: float = inf  # From ``start_time`` until the deadline.
     start_count: int = 0  # Of the case, before this start.
+
+    @property
+    def is_limited(self) -> bool:
+        return self.seconds < inf
+
+    @property
+    def spare_end_time(self) -> float:
+        """Until then the case aims at its whole result. Afterwards it verifies and secures what it has first."""
+        return self.start_time + _SPARE_FRACTION * self.seconds
+
+    @property
+    def switch_end_time(self) -> float:
+        """Until then a plan that becomes ready ends the solve without it."""
+        return self.start_time + _SWITCH_FRACTION * self.seconds
+
+    @property
+    def cutoff_time(self) -> float:
+        """From then on the incumbent is published as soon as there is one."""
+        shortest, longest = _COMMIT_SECONDS_RANGE
+        return self.start_time + self.seconds - min(max(_COMMIT_FRACTION * self.seconds, shortest), longest)
 
     def permits_plan(self) -> bool:
         return self.start_count < _MAX_START_COUNT
 
-    def compute_plan_limit(self, solve_seconds: float) -> float:
-        """Return when the plan must end, if a binding solve is expected to take ``solve_seconds``."""
-        latest_seconds = self.remaining_seconds - _SOLVE_MARGIN_FACTOR * solve_seconds
-        return max(min(_PLAN_FRACTION * self.remaining_seconds, latest_seconds), 0.0)
+    def get_elapsed_seconds(self) -> float:
+        return asyncio.get_running_loop().time() - self.start_time if self.is_limited else 0.0
 
-    def compute_plan_timeout(self, solve_seconds: float) -> float:
-        """Return when to stop waiting for a plan that has not ended by itself."""
-        return self.compute_plan_limit(solve_seconds) + _GRACE_FRACTION * self.remaining_seconds
+    def get_seconds_until(self, time: float) -> float:
+        return time - self.start_time - self.get_elapsed_seconds()
 
-    def permits_failed_run(self, elapsed_seconds: float) -> bool:
-        """Return whether a binding solve with a plan may continue after one of its runs has failed."""
-        return elapsed_seconds <= _FAILED_RUN_FRACTION * self.remaining_seconds
-
-    def permits_solves(self, elapsed_seconds: float, solve_seconds: float) -> bool:
-        return elapsed_seconds + _SOLVE_MARGIN_FACTOR * solve_seconds <= self.remaining_seconds
+    def has_spare_time(self) -> bool:
+        return self.get_seconds_until(self.spare_end_time) > 0

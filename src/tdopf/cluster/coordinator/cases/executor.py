@@ -1,10 +1,10 @@
-"""Runs the solves of one case on the workers, and stores the result. The runner then publishes it."""
+"""Runs the solves of one case on the workers. The runner publishes one of their results."""
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
-from dataclasses import dataclass
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing
 from functools import partial
 from typing import TypeVar
 
@@ -15,9 +15,9 @@ from tdopf.cluster.catalog.errors import (
     LeadershipLostError,
     MetadataBehindError,
 )
-from tdopf.cluster.catalog.manifests import StoredFile
 from tdopf.cluster.catalog.priority import get_work_class
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
+from tdopf.cluster.coordinator.cases.evidence import FeederEvidence
 from tdopf.cluster.coordinator.cases.inputs import WarmState, must_start_cold
 from tdopf.cluster.coordinator.cases.late_plans import LatePlanRunner
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -28,11 +28,11 @@ from tdopf.cluster.coordinator.cases.process_faults import (
     run_computation,
 )
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
-from tdopf.cluster.coordinator.cases.result_storage import lay_out_nodes, store_files
+from tdopf.cluster.coordinator.cases.solution import ClusterSolution, SolutionContext, StoredResult
 from tdopf.cluster.coordinator.replication.placement import update_costs
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.audit import AuditLogError, RoundAudit
-from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, collect_results
+from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
 from tdopf.cluster.coordinator.screening.pool import ClusterScreeningPool
 from tdopf.cluster.coordinator.services import Services
@@ -41,19 +41,24 @@ from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.formats.codec import encode_value
 from tdopf.formats.result.contingencies import ContingencyReport
-from tdopf.formats.result.files import NODES_FILE
 from tdopf.model.arrays import FloatArray
 from tdopf.model.case_status import CaseKind
 from tdopf.model.forecast import OverrideTable
+from tdopf.results.case_executor import LatePlan, PlanComputation, PointObserver, SolvePoint, SolveStoppedError
 from tdopf.results.lifecycle import Case
-from tdopf.results.look_ahead.policy import LatePlan, PathObserver, choose_preliminary_options
+from tdopf.results.look_ahead.plan_job import PlanState
 from tdopf.results.look_ahead.reduction import ReducedFeeder
-from tdopf.results.pipeline import AssembledResult, FeederResult, TransmissionResult
-from tdopf.results.solved_case import SolvedCase
-from tdopf.solver.interface import FeederStateLostError, IterationReport, MasterResult
-from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
+from tdopf.solver.interface import (
+    FeederStateLostError,
+    IntermediateSolution,
+    IterationReport,
+    MasterResult,
+    SolveControl,
+)
+from tdopf.solver.options import DEFAULT_OPTIONS
 
 logger = logging.getLogger(__name__)
 
@@ -71,26 +76,12 @@ INTERRUPTIONS = (
     UnconfirmedCaseError,
 )
 PLAN_PHASE = "plan"
-
-
-@dataclass(frozen=True, slots=True)
-class StoredResult:
-    """A verified result whose blobs are stored."""
-
-    assembled: AssembledResult
-    files: dict[str, StoredFile]
-    solve_id: int
-    initial_state: BlobRef | None  # With the terms of its plan.
-    warm_state: WarmState | None  # This and its blob are None for a study.
-    warm_state_ref: BlobRef | None
-    contingencies: BlobRef | None
-    counters: dict[str, int]
+_VERIFY_PHASE = "verify"
+_PAUSE_POLL_SECONDS = 0.05
 
 
 class ClusterExecutor:
     """The cluster's ``CaseExecutor``. Create and close it on the event loop."""
-
-    result: StoredResult  # Exists once ``solve_binding`` has returned.
 
     def __init__(
         self,
@@ -103,111 +94,152 @@ class ClusterExecutor:
         warm_state: WarmState,
         stored_state: tuple[bytes, BlobRef] | None,
         late_plans: LatePlanRunner,
+        evidence: FeederEvidence,
     ) -> None:
         """``stored_state`` is the initial state that the case's record refers to."""
         self._services, self._owner, self._progress = services, owner, progress
         self._grid, self._case, self._model = grid, case, model
-        self._warm_state, self._stored_state = warm_state, stored_state
-        self._late_plans = late_plans if case.kind is CaseKind.FORECAST else None
+        self._warm_state, self._tasks = warm_state, BackgroundTasks()
+        # An earlier release would copy stored_kwh into the next case's initial state, and solve that case without it.
+        states_stored_energy = services.directory.have_hosts_reached(5)
+        self._context = SolutionContext(
+            services.blobs, self._tasks, stored_state, states_stored_energy, self._screen_study, self._advance_phase
+        )
+        self._is_forecast, self._late_plans = case.kind is CaseKind.FORECAST, late_plans
+        self._evidence, self._has_late_plan = evidence, False
+        self._late_plans.is_paused = self._is_forecast
         self._worker_errors = WorkerErrors()
         self._loop = asyncio.get_running_loop()
-        self._is_closed = self._is_paused = False
-        self.screening_pool = ClusterScreeningPool(services.membership, get_work_class())
+        self._screening_pool = ClusterScreeningPool(services.membership, get_work_class())
+        self._pools: list[ClusterFeederPool] = []  # Of the solves.
+        self._kept_solve_ids: list[int] = []  # Of the solutions that may still be published.
         self.feeder_seconds = 0.0  # The part of the phase "solve" that was spent in rounds.
 
-    def close(self) -> None:
-        self._is_closed = True
-        self.screening_pool.close()
-        if self._late_plans:
-            self._late_plans.is_paused = False
+    async def close(self, *, is_published: bool) -> None:
+        self._screening_pool.close()
+        self._late_plans.is_paused = False
+        if self._has_late_plan and not is_published:
+            self._late_plans.cancel_plan()
+        await self._tasks.cancel_all()
 
     async def compute(self, function: Callable[[], T]) -> T:
-        return await run_computation(function, lambda: self._is_paused)
+        return await run_computation(function)
+
+    def is_interruption(self, error: Exception) -> bool:
+        """Equal tables of a batch give equal results, and a lack of memory can raise any exception."""
+        interruptions = (*INTERRUPTIONS, CaseEndedError, GridDeletedError, ProcessFaultError)
+        return must_start_cold(self._case) or isinstance(error, interruptions)
 
     def start_planning(self) -> None:
         self._progress.start_phase(PLAN_PHASE)
-
-    def limit_time(self, seconds: float) -> asyncio.Timeout:
-        return asyncio.timeout(seconds)
-
-    def check_continuation(self) -> None:
-        if self._is_closed:
-            raise asyncio.CancelledError
-        if self._services.priority.must_pause(self._case):
-            self._is_paused = True
-            try:
-                asyncio.run_coroutine_threadsafe(self._services.priority.pause_case(self._case), self._loop).result()
-            finally:
-                self._is_paused = False
-
-    def is_interruption(self, error: Exception) -> bool:
-        return isinstance(error, (*INTERRUPTIONS, CaseEndedError, GridDeletedError, ProcessFaultError))
-
-    def finish_plan_later(self, plan: LatePlan) -> None:
-        if late_plans := self._late_plans:
-            services, late_plans.is_paused = self._services, True
-            pool = ClusterScreeningPool(services.membership, get_work_class())
-            late_plans.start_plan(services.background, plan, pool, partial(services.priority.must_pause, self._case))
-
-    async def take_late_warm_start(self, replaced: bytes | None) -> bytes | None:
-        return await self._late_plans.take_warm_start(replaced) if self._late_plans else None
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
         async with self._open_pool(overrides) as pool:
             return await pool.reduce_feeders(bus_voltage_pu[:, None])
 
-    async def solve_preliminary(self, case: Case, observe_path: PathObserver) -> SolvedCase:
-        case = case.attach_screening_pool(self.screening_pool)
-        async with self._open_pool(case.forecast.feeders) as pool:
-            master = await self._solve_master(case, pool, observe_path, choose_preliminary_options(DEFAULT_OPTIONS))
-            task = Finalize(case.forecast.transmission.base_mva, keeps_warm_start=False, stores_nodes=False)
-            return SolvedCase(master, _order_results(await pool.finalize_feeders(task, case.get_bus_voltages(master))))
+    async def compute_plan(self, function: PlanComputation[T]) -> T:
+        priority, is_running, is_waiting = self._services.priority, True, False
 
-    async def solve_binding(self, case: Case, observe_path: PathObserver | None) -> SolvedCase:
-        record, progress, membership = self._case, self._progress, self._services.membership
-        case = case.attach_screening_pool(self.screening_pool)
-        if self._late_plans:
-            self._late_plans.is_paused = True
+        def check_continuation() -> None:
+            """A late plan yields to all cases. Any other pauses only within its case's limits."""
+            nonlocal is_waiting
+            is_waiting = True
+            while (
+                is_running and self._has_late_plan and (self._late_plans.is_paused or priority.must_pause(self._case))
+            ):
+                time.sleep(_PAUSE_POLL_SECONDS)
+            if is_running and priority.must_pause(self._case):
+                asyncio.run_coroutine_threadsafe(priority.pause_case(self._case), self._loop).result()
+            is_waiting = False
+            if not is_running:
+                raise asyncio.CancelledError
+
+        with closing(ClusterScreeningPool(self._services.membership, get_work_class())) as pool:
+            try:
+                return await run_computation(partial(function, pool, check_continuation), lambda: is_waiting)
+            finally:
+                is_running = False
+
+    def finish_plan_later(self, plan: LatePlan) -> None:
+        if self._is_forecast:
+            self._has_late_plan = self._late_plans.is_paused = True
+            self._late_plans.start_plan(plan)
+        elif plan.running:
+            plan.running.cancel()
+
+    async def take_late_warm_start(self, replaced: bytes | None) -> bytes | None:
+        if not self._is_forecast:
+            return None
+        self._late_plans.is_paused = False
+        return await self._late_plans.take_warm_start(replaced)
+
+    async def solve_case(
+        self, case: Case, observe_point: PointObserver[StoredResult], *, defers_screening: bool
+    ) -> None:
+        case, progress = case.attach_screening_pool(self._screening_pool), self._progress
+        earlier_id_count = len(self._kept_solve_ids)
+
+        async def report_point(point: IntermediateSolution | MasterResult) -> None:
+            async def capture_solution() -> ClusterSolution:
+                del self._kept_solve_ids[earlier_id_count:-1]  # The newest may be the incumbent until this one passes.
+                solutions.append(await self._capture_solution(case, pool, point))
+                return solutions[-1]
+
+            solutions: list[ClusterSolution] = []
+            is_end = isinstance(point, MasterResult)
+            number, precedes_run = (
+                (None, False) if isinstance(point, MasterResult) else (point.number, point.precedes_run)
+            )
+            must_stop = await observe_point(
+                SolvePoint(number, precedes_run, point.has_deferred_screening, capture_solution)
+            )
+            await asyncio.gather(*(solution.wait_for_workers() for solution in solutions))
+            if must_stop and not is_end:
+                raise SolveStoppedError
+
         progress.start_phase("route")
         async with self._open_pool(case.forecast.feeders) as pool:
+            self._pools.append(pool)
             progress.start_phase("solve")
             progress.iterations.clear()
+            control = SolveControl(defers_screening, lambda point: pool.run_on_loop(report_point(point)))
             try:
-                master = await self._solve_master(case, pool, observe_path, DEFAULT_OPTIONS)
+                master = await self._solve_master(case, pool, control)
+            except SolveStoppedError:
+                return
             finally:
                 self.feeder_seconds += sum(audit.seconds or 0.0 for audit in _list_audits(pool))
-            progress.start_phase("verify")
-            is_forecast = record.kind is CaseKind.FORECAST
-            base_mva, bus_voltage_pu = case.forecast.transmission.base_mva, case.get_bus_voltages(master)
-            task = Finalize(base_mva, keeps_warm_start=is_forecast, stores_nodes=not record.nodes_expired)
-            batches, transmission = await asyncio.gather(
-                pool.finalize_feeders(task, bus_voltage_pu),
-                run_computation(partial(case.finalize_transmission, master)),
-            )
-            progress.start_phase("assemble")
-            solved = SolvedCase(master, _order_results(batches))
-            warm_state = self._create_warm_state(master, batches) if is_forecast else None
-            stored_batches, (assembled, files, footer, state_ref), warm_state_ref = await asyncio.gather(
-                pool.confirm_storage(task, bus_voltage_pu, batches),
-                self._assemble_and_store(case, solved, transmission),
-                self.store_warm_state(warm_state),
-            )
-            contingencies = await self._screen_study(case, master)
-            final = pool.attempts[-1]
-            if is_forecast:  # A study's reply times are mostly waits for other studies.
+            await report_point(master)
+            if self._is_forecast:  # A study's reply times are mostly waits for other studies.
+                final, membership = pool.attempts[-1], self._services.membership
                 demotion_seconds = self._services.get_settings().demotion_seconds
                 membership.record_slow_workers(self._grid.id, final.find_slow_workers(), demotion_seconds)
                 membership.record_machine_seconds(final.machine_seconds.values())
-        progress.start_phase("publish")
-        files[NODES_FILE] = lay_out_nodes(assembled, stored_batches, footer)
-        counters = self._collect_counters(pool)
-        self.result = StoredResult(
-            assembled, files, final.tag.solve_id, state_ref, warm_state, warm_state_ref, contingencies, counters
-        )
-        return solved
 
-    async def store_warm_state(self, warm_state: WarmState | None) -> BlobRef | None:
-        return await self._services.blobs.put(encode_value(warm_state)) if warm_state else None
+    async def _capture_solution(
+        self, case: Case, pool: ClusterFeederPool, point: IntermediateSolution | MasterResult
+    ) -> ClusterSolution:
+        """Each solution has a solve ID of its own, so that equal IDs mean equal warm starts on all replicas."""
+        progress, is_last, tag = self._progress, isinstance(point, MasterResult), pool.attempts[-1].tag
+        master = point if isinstance(point, MasterResult) else await run_computation(point.build_result)
+        is_id_used = bool(self._kept_solve_ids) and self._kept_solve_ids[-1] >= tag.solve_id
+        solve_id = self._owner.allocate_solve_id(tag) if is_id_used else tag.solve_id
+        base_mva, stores_nodes = case.forecast.transmission.base_mva, not self._case.nodes_expired
+        task = Finalize(base_mva, self._is_forecast, stores_nodes, solve_id, tuple(self._kept_solve_ids))
+        self._kept_solve_ids.append(solve_id)
+        solve_seconds = progress.get_elapsed_seconds() - progress.phase_seconds.get("load", 0.0)
+        if is_last:
+            progress.start_phase(_VERIFY_PHASE)
+        iterations = tuple(progress.iterations)
+        solution = ClusterSolution(self._context, case, master, solve_id, solve_seconds, iterations)
+        await solution.finalize_feeders(pool, task, is_last=is_last)
+        self._evidence.record_solution(solution.solved.feeder_results)
+        return solution
+
+    def _advance_phase(self, phase: str) -> None:
+        """The verification of an incumbent counts as part of the solve or the plan beside which it runs."""
+        if self._progress.phase in (_VERIFY_PHASE, "assemble"):
+            self._progress.start_phase(phase)
 
     @asynccontextmanager
     async def _open_pool(self, overrides: OverrideTable) -> AsyncIterator[ClusterFeederPool]:
@@ -230,9 +262,7 @@ class ClusterExecutor:
         membership, settings = self._services.membership, self._services.get_settings()
         return Attempt(tag, self._model, overrides, membership, directory, settings, self._worker_errors)
 
-    async def _solve_master(
-        self, case: Case, pool: ClusterFeederPool, observe_path: PathObserver | None, options: SolverOptions
-    ) -> MasterResult:
+    async def _solve_master(self, case: Case, pool: ClusterFeederPool, control: SolveControl) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.
         is_warm = (
             not must_start_cold(self._case) and pool.attempts[0].cold_feeder_count <= len(case.header.feeder_names) / 2
@@ -240,34 +270,16 @@ class ClusterExecutor:
         warm_start = self._warm_state.master if is_warm else None
         observe_iteration = partial(self._observe_iteration, pool)
         pool.attempts[0].scatter_setups()
-        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, options, observe_path)
+        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, DEFAULT_OPTIONS, None, control)
         return await run_computation(solve_master, lambda: pool.is_solver_waiting)
 
     def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
         """Record ``report`` on the solver thread, and pause for priority forecasts while the deadline allows it."""
         self._progress.record_iteration(report)
+        self._evidence.record_iteration(report)
         pool.check_open()
         if self._services.priority.must_pause(self._case):
             pool.run_on_loop(self._services.priority.pause_case(self._case))
-
-    async def _assemble_and_store(
-        self, case: Case, solved: SolvedCase, transmission: TransmissionResult
-    ) -> tuple[AssembledResult, dict[str, StoredFile], BlobRef, BlobRef | None]:
-        """Return the result, the output of ``store_files``, and the initial state's blob."""
-        solve_seconds = sum(self._progress.phase_seconds.get(phase, 0.0) for phase in (PLAN_PHASE, "solve"))
-        # An earlier release would copy stored_kwh into the next case's initial state, and solve that case without it.
-        states_stored_energy = self._services.directory.have_hosts_reached(5)
-        arguments = solved.master, transmission, solved.feeder_results, solve_seconds, states_stored_energy
-        assembled, state_ref = await asyncio.gather(
-            run_computation(partial(case.assemble_result, *arguments)), self._store_initial_state(case.initial_state)
-        )
-        self._progress.start_phase("store")
-        return assembled, *await store_files(self._services.blobs, assembled, state_ref), state_ref
-
-    async def _store_initial_state(self, table: bytes | None) -> BlobRef | None:
-        if self._stored_state and self._stored_state[0] is table:
-            return self._stored_state[1]
-        return await self._services.blobs.put(table) if table else None
 
     async def _screen_study(self, case: Case, master: MasterResult) -> BlobRef | None:
         """Store the report that the policy asks for. A forecast is screened after its publication instead."""
@@ -284,32 +296,28 @@ class ClusterExecutor:
             report = ContingencyReport(reason=f"{type(error).__name__}: {error}")
         return await self._services.blobs.put(encode_value(report))
 
-    def _create_warm_state(self, master: MasterResult, batches: list[FinalizedBatch]) -> WarmState:
+    def create_warm_state(self, solution: ClusterSolution, plan_state: PlanState | None) -> WarmState:
         keys = list(self._model.blobs)
         cpu_seconds = {
             keys[index]: seconds
-            for batch in batches
+            for batch in solution.batches
             for index, seconds in zip(batch.feeder_indices, batch.feeders.cpu_seconds, strict=True)
         }
         costs = update_costs(self._warm_state.feeder_costs, cpu_seconds, self._model.node_counts)
-        return WarmState(master.warm_start, costs)
+        return WarmState(solution.solved.master.warm_start, costs, plan_state)
 
-    def _collect_counters(self, pool: ClusterFeederPool) -> dict[str, int]:
-        audits, final = _list_audits(pool), pool.attempts[-1]
+    def collect_counters(self) -> dict[str, int]:
+        """Return those of all the case's solves."""
+        audits, final = [audit for pool in self._pools for audit in _list_audits(pool)], self._pools[-1].attempts[-1]
         return {
             "epoch": final.tag.epoch,
             "attempt": final.tag.attempt,
-            "restarts": pool.restart_count,
+            "restarts": sum(pool.restart_count for pool in self._pools),
             "cold_feeders": final.cold_feeder_count,
-            "hedged_requests": sum(audit.hedged_request_count for audit in audits) + self.screening_pool.hedge_count,
+            "hedged_requests": sum(audit.hedged_request_count for audit in audits) + self._screening_pool.hedge_count,
             "discarded_replies": sum(audit.discarded_counts.total() for audit in audits),
         }
 
 
 def _list_audits(pool: ClusterFeederPool) -> list[RoundAudit]:
     return [audit for attempt in pool.attempts for audit in attempt.audits]
-
-
-def _order_results(batches: list[FinalizedBatch]) -> Sequence[FeederResult]:
-    results = collect_results(batches)
-    return [results[index] for index in range(len(results))]

@@ -14,7 +14,8 @@ from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_progress
 from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress, Publication
-from tdopf.cluster.coordinator.cases.exclusion import exclude_contributions
+from tdopf.cluster.coordinator.cases.evidence import Causes
+from tdopf.cluster.coordinator.cases.exclusion import replace_contributions
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
@@ -63,11 +64,22 @@ class ForecastOwner:
         tag = CaseTag(case.grid, case.model.number, case.case_id, epoch, attempt, work_class, self.grid.incarnation)
         return tag, self.replicator.directory
 
+    def allocate_solve_id(self, tag: CaseTag) -> int:
+        return replace(tag, attempt=next(self.attempt_numbers)).solve_id
+
     def hold_placement(self) -> AbstractContextManager[None]:
         return self.replicator.hold_placement()
 
     async def report_progress(self, progress: Progress) -> None:
         await put_progress(self.services.etcd, self.leadership, progress)
+
+    async def replace_contributions(self, failure: str, causes: Causes) -> bool:
+        if not self.case.contributions:
+            return False
+        if self._start:
+            await asyncio.wait([self._start[1]])
+        arguments = self.inputs, self.grid.id, self.case, failure, causes
+        return await replace_contributions(self.services, self.leadership, *arguments)
 
     async def end_case(
         self,
@@ -76,12 +88,8 @@ class ForecastOwner:
         warm_state: BlobRef | None = None,
         new_emergency_feeders: tuple[str, ...] = (),
     ) -> None:
-        """A case that fails with contributions stays pending instead, with fewer of them."""
         if self._start:
             await asyncio.wait([self._start[1]])
-        if self.case.contribution_count and (ended := end_case(self.case)).status is CaseStatus.FAILED:
-            await exclude_contributions(self.services, self.leadership, self.inputs, self.grid.id, ended)
-            return
 
         def apply_ending(grid: GridRecord) -> transitions.Change:
             case = transitions.get_pending_case(grid, self.case.case_id)

@@ -1,65 +1,57 @@
-"""Finishes a plan after its forecast: the screening for the next plan's N-1 rows, or all of a plan that was late.
+"""Finishes a plan after its forecast: the screening for the next plan's N-1 rows, or the rest of a plan that was late.
 
 Without the warm start of a late plan, each later one would be late too.
 """
 
 import asyncio
-import time
-from collections.abc import Callable
-from contextlib import closing
+import logging
 
-from tdopf.cluster.coordinator.screening.pool import ClusterScreeningPool
-from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.results.look_ahead.policy import LatePlan
+from tdopf.results.case_executor import LatePlan
 
-_POLL_SECONDS = 0.05
-_TIMEOUT_SECONDS = 900.0  # Forecasts wait for it, so one that hangs must end.
+logger = logging.getLogger(__name__)
+
+_TIMEOUT_SECONDS = 900.0  # Plans wait for it, so one that hangs must end.
 
 
 class LatePlanRunner:
     """Runs at most one plan of a grid. Its warm start is only in this process's memory."""
 
     def __init__(self) -> None:
-        self.is_paused = False  # Set while a binding solve needs the processors.
-        self._task: asyncio.Future[bytes | None] | None = None
+        self.is_paused = False  # Set while a case's required work needs the processors.
+        self._task: asyncio.Task[bytes | None] | None = None
         self._replaced: bytes | None = None
 
     @property
     def is_running(self) -> bool:
         return bool(self._task and not self._task.done())
 
-    def start_plan(
-        self, background: BackgroundTasks, plan: LatePlan, pool: ClusterScreeningPool, must_pause: Callable[[], bool]
-    ) -> None:
-        """``pool`` is closed afterwards. Any thread may call ``must_pause``."""
+    def start_plan(self, plan: LatePlan) -> None:
+        self.cancel_plan()
+        self._task, self._replaced = asyncio.create_task(_finish_plan(plan)), plan.replaced
+        if running := plan.running:
+            self._task.add_done_callback(lambda _: running.cancel())
+
+    def cancel_plan(self) -> None:
+        """End the plan's work, and forget its warm start."""
         if self._task:
             self._task.cancel()
-        self._task, self._replaced = background.start(self._finish_plan(plan, pool, must_pause)), plan.replaced
+        self._task = self._replaced = None
 
     async def take_warm_start(self, replaced: bytes | None) -> bytes | None:
         """Wait for the plan, if there is one that improves ``replaced``. Cancelling this leaves it running."""
+        if replaced != self._replaced:
+            self.cancel_plan()
         if (task := self._task) is None:
             return None
-        if replaced != self._replaced:
-            task.cancel()
         await asyncio.wait([task])
-        is_current, self._task, self._replaced = replaced == self._replaced, None, None
-        return task.result() if is_current and not (task.cancelled() or task.exception()) else None
+        # It is kept, because a case that ends unpublished or starts again must not take it from the next one.
+        return None if task.cancelled() else task.result()
 
-    async def _finish_plan(
-        self, plan: LatePlan, pool: ClusterScreeningPool, must_pause: Callable[[], bool]
-    ) -> bytes | None:
-        is_running = True
 
-        def check_continuation() -> None:
-            while is_running and (self.is_paused or must_pause()):
-                time.sleep(_POLL_SECONDS)
-            if not is_running:
-                raise asyncio.CancelledError
-
-        try:
-            with closing(pool):
-                async with asyncio.timeout(_TIMEOUT_SECONDS):
-                    return await asyncio.to_thread(plan.finish, pool, check_continuation)
-        finally:
-            is_running = False
+async def _finish_plan(plan: LatePlan) -> bytes | None:
+    try:
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            return await plan.finish()
+    except Exception:
+        logger.exception("a late plan has failed")
+        return None

@@ -5,6 +5,7 @@ from contextlib import AbstractContextManager
 from typing import Protocol
 
 from tdopf.cluster.catalog.records import CaseRecord, Progress
+from tdopf.cluster.coordinator.cases.evidence import Causes
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
@@ -24,9 +25,15 @@ class CaseOwner(Protocol):
     async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
         """Return the tag of a new attempt, and what the workers hold."""
 
+    def allocate_solve_id(self, tag: CaseTag) -> int:
+        """Return a new label for the warm starts of a further solution of the attempt ``tag``."""
+
     def hold_placement(self) -> AbstractContextManager[None]: ...
 
     async def report_progress(self, progress: Progress) -> None: ...
+
+    async def replace_contributions(self, failure: str, causes: Causes) -> bool:
+        """Return whether the case stays pending after ``failure``, with other contributions."""
 
     async def end_case(
         self,

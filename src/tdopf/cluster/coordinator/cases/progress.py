@@ -23,7 +23,7 @@ class ProgressTracker:
         self._owner = owner
         self._case_id = case_id
         self._started = self._phase_started = time.monotonic()
-        self._phase = "load"
+        self.phase = "load"
         self._is_finished = asyncio.Event()
         self.phase_seconds: dict[str, float] = {}
         self.iterations: list[IterationRecord] = []
@@ -32,13 +32,13 @@ class ProgressTracker:
         return time.monotonic() - self._started
 
     def get_progress(self) -> Progress:
-        return Progress(self._case_id, self._phase, tuple(self.iterations[-_MAX_REPORTED_ITERATIONS:]))
+        return Progress(self._case_id, self.phase, tuple(self.iterations[-_MAX_REPORTED_ITERATIONS:]))
 
     def start_phase(self, phase: str) -> None:
-        record_span("phase", self._phase_started, phase=self._phase, case=self._case_id)
+        record_span("phase", self._phase_started, phase=self.phase, case=self._case_id)
         now = time.monotonic()
-        self.phase_seconds[self._phase] = self.phase_seconds.get(self._phase, 0.0) + now - self._phase_started
-        self._phase, self._phase_started = phase, now
+        self.phase_seconds[self.phase] = self.phase_seconds.get(self.phase, 0.0) + now - self._phase_started
+        self.phase, self._phase_started = phase, now
 
     def record_iteration(self, report: IterationReport) -> None:
         """Append ``report``; the solver thread calls this."""
@@ -50,7 +50,7 @@ class ProgressTracker:
         )
 
     def mark_finished(self) -> None:
-        self._phase = FINISHED_PHASE
+        self.phase = FINISHED_PHASE
         self._is_finished.set()
 
     async def report_until_finished(self) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from contextlib import closing, suppress
+from contextlib import suppress
 
 from msgspec import json
 from msgspec.structs import replace
@@ -15,7 +15,8 @@ from tdopf.cluster.catalog.errors import (
 )
 from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
-from tdopf.cluster.coordinator.cases.exclusion import compute_attempt_timeout
+from tdopf.cluster.coordinator.cases.evidence import FeederEvidence
+from tdopf.cluster.coordinator.cases.exclusion import wait_for_obstruction
 from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS, ClusterExecutor
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -25,22 +26,25 @@ from tdopf.cluster.coordinator.cases.process_faults import (
     is_resource_error,
 )
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
+from tdopf.cluster.coordinator.cases.solution import StoredResult
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.parser_pool import ParserExitError
 from tdopf.cluster.protocol.work import FeederComputationError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
+from tdopf.cluster.transport.tasks import run_until_first_completes
+from tdopf.formats.codec import encode_value
 from tdopf.formats.forecast.initial_state import InitialState
 from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.formats.result.names import add_names
 from tdopf.formats.result.violations import count_violations, encode_violations
-from tdopf.model.case_status import CaseStatus
+from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time
 from tdopf.model.security_status import SecurityStatus
 from tdopf.results.lifecycle import CaseIdentity
-from tdopf.results.look_ahead.policy import FALLBACK_WARNING, PlanState, execute_case
+from tdopf.results.look_ahead.policy import CaseOutcome, execute_case
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.warnings import get_shedding_description
 from tdopf.solver.interface import InfeasibleError, SolveError
@@ -49,6 +53,7 @@ logger = logging.getLogger(__name__)
 
 # An unexpected exception fails a case that has been started this often before, or has raised one in this process.
 _STARTS_BEFORE_FAILURE = 2
+_MAX_FAILURE_LENGTH = 4000
 
 
 class CaseRunner:
@@ -61,6 +66,7 @@ class CaseRunner:
         self._grid = grid
         self._case = case
         self._progress = ProgressTracker(owner, case.case_id)
+        self._evidence = FeederEvidence(())
 
     def get_progress(self) -> Progress:
         return self._progress.get_progress()
@@ -82,7 +88,7 @@ class CaseRunner:
             raise UnconfirmedCaseError(f"case {self._case.case_id} raised {error!r}") from error
 
     async def _publish_or_fail_case(self) -> None:
-        violations, violation_count, details = None, 0, {"grid": self._grid.name, "case": self._case.case_id}
+        details = {"grid": self._grid.name, "case": self._case.case_id}
         try:
             async with self._services.priority.admit_case(self._grid, self._case):
                 await self._publish_case()
@@ -91,32 +97,38 @@ class CaseRunner:
             return
         except (*INTERRUPTIONS, GridDeletedError, ProcessFaultError):
             raise
-        except InfeasibleError as error:
-            reason = str(error)
-            with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
-                header = (await self._inputs.load_model(self._case.model)).header
-                table = await asyncio.to_thread(encode_violations, error.violations)
-                table = await asyncio.to_thread(add_names, header, table)
-                violations, violation_count = await self._services.blobs.put(table), count_violations(error.violations)
         except ParserExitError as error:
             self._confirm_error(error)
+            cause: Exception = error
             reason = str(error)
         except (SolveError, InputError, BlobNotFoundError) as error:
-            reason = str(error)
+            cause, reason = error, str(error)
         except Exception as error:
             if is_resource_error(error):
                 raise
             logger.exception("unexpected error in a case", extra=details)
             if not isinstance(error, FeederComputationError):  # The workers have confirmed that one.
                 self._confirm_error(error)
-            reason = f"internal error: {type(error).__name__}: {error}"
+            cause, reason = error, f"internal error: {type(error).__name__}: {error}"
         logger.warning("case failed", extra=details | {"reason": reason})
+        if await self._owner.replace_contributions(reason[:_MAX_FAILURE_LENGTH], self._evidence.find_causes(cause)):
+            return
+        violations, violation_count = await self._store_violations(cause)
         with suppress(CaseEndedError):
             await self._owner.end_case(
                 lambda case: transitions.mark_failed(
                     case, reason, CLUSTER_CLOCK.get_time(), violations, violation_count
                 )
             )
+
+    async def _store_violations(self, error: Exception) -> tuple[BlobRef | None, int]:
+        if isinstance(error, InfeasibleError):
+            with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
+                header = (await self._inputs.load_model(self._case.model)).header
+                table = await asyncio.to_thread(encode_violations, error.violations)
+                table = await asyncio.to_thread(add_names, header, table)
+                return await self._services.blobs.put(table), count_violations(error.violations)
+        return None, 0
 
     async def _publish_case(self) -> None:
         """Publish the case, or raise the reason for which it was not; nothing is visible before the last step."""
@@ -128,6 +140,7 @@ class CaseRunner:
 
     async def _run_phases(self) -> None:
         case, progress = self._case, self._progress
+        budget = self._create_budget()
         await self._services.priority.pause_case(case)
         model, loaded, warm_state, (state_ref, initial_state) = await asyncio.gather(
             self._inputs.load_model(case.model),
@@ -137,6 +150,7 @@ class CaseRunner:
         )
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
         stored_state = (initial_state.table, state_ref) if initial_state and state_ref else None
+        self._evidence = FeederEvidence(model.header.feeder_names)
         executor = ClusterExecutor(
             self._services,
             self._owner,
@@ -147,18 +161,34 @@ class CaseRunner:
             warm_state,
             stored_state,
             self._inputs.late_plans,
+            self._evidence,
         )
         previous = None if must_start_cold(case) else warm_state.plan
-        now = CLUSTER_CLOCK.get_time()
-        remaining_seconds = min(case.received_at - now, 0.0) + case.deadline_seconds
-        seconds = compute_attempt_timeout(self._grid, case, now) or remaining_seconds
-        # Equal tables of a batch give equal results, so neither a fault nor the clock may drop their plans.
-        budget = TimeBudget() if must_start_cold(case) else TimeBudget(seconds, transitions.count_interruptions(case))
-        with closing(executor):
-            plan_state = await execute_case(
+        is_published = False
+
+        async def solve_and_commit() -> None:
+            nonlocal is_published
+            outcome = await execute_case(
                 executor, model.index, loaded.forecast, initial_state, identity, previous, budget
             )
-            await self._commit_result(executor, plan_state)
+            await self._commit_result(executor, outcome)
+            is_published = True
+
+        try:
+            if case.kind is CaseKind.FORECAST and case.contribution_count:
+                obstruction = wait_for_obstruction(self._inputs, case, budget, self._evidence)
+                await run_until_first_completes(solve_and_commit(), obstruction)
+            else:
+                await solve_and_commit()
+        finally:
+            await executor.close(is_published=is_published)
+
+    def _create_budget(self) -> TimeBudget:
+        case = self._case
+        if must_start_cold(case):  # Equal tables of a batch give equal results, under any fault and at any speed.
+            return TimeBudget()
+        remaining_seconds = min(case.received_at - CLUSTER_CLOCK.get_time(), 0.0) + case.deadline_seconds
+        return TimeBudget(asyncio.get_running_loop().time(), remaining_seconds, transitions.count_interruptions(case))
 
     async def _mark_solving(self) -> tuple[BlobRef | None, InitialState | None]:
         """Record the start of the case, and return its initial state."""
@@ -176,20 +206,23 @@ class CaseRunner:
             )
         return phases
 
-    async def _commit_result(self, executor: ClusterExecutor, plan_state: PlanState | None) -> None:
-        result, phase_seconds = executor.result, self._list_phase_seconds(executor.feeder_seconds)
-        manifest = ResultManifest(
-            result.assembled.summary, result.files, tuple(self._progress.iterations), phase_seconds, result.counters
+    async def _commit_result(self, executor: ClusterExecutor, outcome: CaseOutcome[StoredResult]) -> None:
+        self._progress.start_phase("publish")
+        result, blobs, is_forecast = outcome.result, self._services.blobs, self._case.kind is CaseKind.FORECAST
+        phase_seconds, counters = self._list_phase_seconds(executor.feeder_seconds), executor.collect_counters()
+        manifest = ResultManifest(result.summary, result.files, result.solution.iterations, phase_seconds, counters)
+
+        async def store_warm_state() -> BlobRef | None:
+            if not is_forecast:
+                return None
+            return await blobs.put(encode_value(executor.create_warm_state(result.solution, outcome.plan_state)))
+
+        emergency_feeders = manifest.summary["emergency_feeders"] if is_forecast else ()
+        manifest_ref, warm_state, new_emergency_feeders = await asyncio.gather(
+            blobs.put(json.encode(manifest)),
+            store_warm_state(),
+            list_new_emergency_feeders(blobs, emergency_feeders, self._grid.latest),
         )
-        emergency_feeders = manifest.summary["emergency_feeders"] if result.warm_state_ref else ()
-        manifest_ref, planned_state_ref, new_emergency_feeders = await asyncio.gather(
-            self._services.blobs.put(json.encode(manifest)),
-            executor.store_warm_state(
-                replace(result.warm_state, plan=plan_state) if plan_state and result.warm_state else None
-            ),
-            list_new_emergency_feeders(self._services.blobs, emergency_feeders, self._grid.latest),
-        )
-        warm_state = planned_state_ref or result.warm_state_ref
 
         def mark_published(case: CaseRecord) -> CaseRecord:
             return replace(
@@ -208,10 +241,12 @@ class CaseRunner:
                 contingencies=result.contingencies,
                 initial_state=result.initial_state,
                 look_ahead_minutes=manifest.summary["look_ahead_minutes"],
-                has_plan_fallback=any(text.startswith(FALLBACK_WARNING) for text in manifest.summary["warnings"]),
+                has_plan_fallback=outcome.has_plan_fallback,
+                has_plan_error=outcome.has_plan_error,
+                is_cut_short=outcome.is_cut_short,
                 shedding_description=get_shedding_description(manifest.summary),
             )
 
-        await self._owner.end_case(mark_published, result.solve_id, warm_state, tuple(new_emergency_feeders))
+        await self._owner.end_case(mark_published, result.solution.solve_id, warm_state, tuple(new_emergency_feeders))
         details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
         logger.info("case published", extra=details | manifest.counters)

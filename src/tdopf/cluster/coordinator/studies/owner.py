@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridRecord, Progress
 from tdopf.cluster.catalog.study_claims import Claim, put_study_progress
+from tdopf.cluster.coordinator.cases.evidence import Causes
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, must_start_cold
 from tdopf.cluster.coordinator.cases.progress import FINISHED_PHASE
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
@@ -69,6 +70,9 @@ class StudyOwner:
             directory = await self.router.route_batch_study(grid, self.batch, model.blobs, directory)
         return tag, directory
 
+    def allocate_solve_id(self, tag: CaseTag) -> int:
+        return tag.solve_id  # A study leaves no warm start.
+
     def hold_placement(self) -> AbstractContextManager[None]:
         return nullcontext()
 
@@ -77,6 +81,9 @@ class StudyOwner:
             return  # The study is paused, and the forecast's transactions would queue behind these writes.
         if progress.phase != FINISHED_PHASE:  # The release of the claim stores the final report.
             await put_study_progress(self.services.etcd, self.claim, progress)
+
+    async def replace_contributions(self, failure: str, causes: Causes) -> bool:
+        return False
 
     async def end_case(
         self,
