@@ -295,6 +295,15 @@ def test_reactive_reserve_follows_collapses_beyond_those_of_the_plain_optimum():
     assert state.record_solution(2, has_reserve=False).record_screening(3, 12).is_needed
 
 
+def test_reactive_reserve_expires_with_the_collapses_that_another_forecast_tolerated():
+    state, history = ReserveState().record_screening(0, 3), []
+    for _ in range(6):
+        state = state.begin_next_solve().record_screening(2, 3)
+        state = state.record_solution(2, has_reserve=state.is_needed)
+        history.append(state.is_needed)
+    assert history == [True] * 3 + [False] * 3
+
+
 @pytest.mark.parametrize(("price", "is_held"), [(1e4, True), (1e-3, False)])
 def test_reactive_reserve_is_held_unless_its_use_is_cheap(monkeypatch, price, is_held):
     network = create_weak_network()

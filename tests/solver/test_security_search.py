@@ -1,22 +1,18 @@
-"""The descents of a small secured solve, and its retreat from collapses."""
-
-from dataclasses import replace
+"""The descents of a small secured solve."""
 
 import numpy as np
 import pytest
 
 from benchmarks.security import read_case, scale_loads
-from tdopf.model.screening import OutageTable
 from tdopf.model.security import SecurityPolicy
 from tdopf.solver.master import security
 from tdopf.solver.master.security_search import Beginning, Descent, PassResult, continue_descent
-from tdopf.solver.options import SecurityOptions, SolverOptions
+from tdopf.solver.options import SecurityOptions
 from tdopf.solver.transmission_only import solve_transmission
-from testbed.security import NetworkScreening, evaluate_security, solve_secured
+from testbed.security import evaluate_security, solve_secured
 from tests.support.transmission_networks import create_network
 
 OPTIONS = SecurityOptions()
-LARGE_NETWORK = SolverOptions(security=SecurityOptions(exact_bus_limit=0))
 UNSETTLED = PassResult(100.0, np.zeros(2), False, 0.0, 0.01, has_binding_rows=True, has_binding_cuts=False)
 SETTLED = UNSETTLED._replace(is_settled=True)
 
@@ -29,6 +25,15 @@ def test_pass_that_raises_the_cost_is_damped_toward_the_cheaper_one():
     third = continue_descent(second, SETTLED._replace(cost=90.0), OPTIONS)
     assert (third.beginning, third.cost) == (Beginning.PRESENT_ROWS, 90.0)
     assert third.curvature < second.curvature
+
+
+def test_descent_counts_collapses_before_the_cost():
+    first = continue_descent(Descent(), UNSETTLED._replace(collapse_count=1), OPTIONS)
+    moved = UNSETTLED._replace(output=np.ones(2))
+    hidden = continue_descent(first, moved._replace(cost=50.0, collapse_count=2), OPTIONS)
+    restored = continue_descent(first, moved._replace(cost=150.0, collapse_count=0), OPTIONS)
+    assert (hidden.cost, hidden.curvature > 0) == (100.0, True)
+    assert (restored.cost, restored.curvature) == (150.0, 0.0)
 
 
 def test_settled_descents_drop_the_cuts_and_then_try_inexact_rows():
@@ -66,62 +71,6 @@ def test_collapse_in_a_discarded_descent_does_not_displace_a_solution_without_on
     assert result.statistics.objective == pytest.approx(expected.statistics.objective, rel=1e-4)
 
 
-def test_dispatch_retreats_from_collapses_that_the_reserve_does_not_prevent(monkeypatch):
-    network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
-    plain, screen_outages = solve_transmission(network).solution, NetworkScreening.screen_outages
-
-    def measure_redispatch(solution):
-        return abs(solution.generator_p_mw - plain.generator_p_mw).max()
-
-    limit_mw = 0.7 * measure_redispatch(solve_secured(network, policy)[0].solution)
-
-    def screen_with_collapses(task, point, query, *, may_be_final):
-        findings = screen_outages(task, point, query, may_be_final=may_be_final)
-        is_converged = (np.arange(len(query.outages)) >= 3) | (measure_redispatch(point.solution) < limit_mw)
-        return replace(findings, outages=replace(findings.outages, is_converged=is_converged))
-
-    monkeypatch.setattr(NetworkScreening, "screen_outages", screen_with_collapses)
-    solution = solve_secured(network, policy)[0].solution
-    assert measure_redispatch(solution) < limit_mw
-    assert evaluate_security(network, policy, solution).penalty < evaluate_security(network, policy, plain).penalty
-
-
-def test_large_solve_keeps_the_voltages_at_an_outage_that_has_no_power_flow(monkeypatch):
-    network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
-    screen_outages = NetworkScreening.screen_outages
-    plain_pu = solve_transmission(network).solution.voltage_pu
-    drop_pu = plain_pu - solve_secured(network, policy, options=LARGE_NETWORK)[0].solution.voltage_pu
-    ends = np.column_stack([network.branches.from_index, network.branches.to_index])
-    outage = drop_pu[ends].min(axis=1).argmax()
-
-    def screen_with_collapse(task, point, query, *, may_be_final):
-        findings = screen_outages(
-            task, point, query.select_outages(task.outages[task.outages != outage]), may_be_final=False
-        )
-        unsolved = replace(findings.outages.select_rows([0]), outage=np.array([outage]), is_converged=np.array([False]))
-        return replace(findings, outages=OutageTable.concatenate_rows([findings.outages, unsolved]))
-
-    monkeypatch.setattr(NetworkScreening, "screen_outages", screen_with_collapse)
-    guarded_drop_pu = plain_pu - solve_secured(network, policy, options=LARGE_NETWORK)[0].solution.voltage_pu
-    assert guarded_drop_pu[ends[outage]].max() < drop_pu[ends[outage]].min() / 3
-
-
-def test_plain_barrier_makes_the_collapses_of_the_plain_optimum_the_tolerated_ones(monkeypatch):
-    """The plain optimum has one collapse. The iterates before it, and every redispatch, have two."""
-    network, policy, screen_iterate = create_network(), SecurityPolicy(rating_scale=1.2), security.screen_iterate
-
-    def screen_with_collapses(iterate, *arguments, **keywords):
-        is_plain_optimum = not iterate.problem.security and iterate.barrier <= 1e-6
-        return screen_iterate(iterate, *arguments, **keywords)._replace(collapse_count=2 - is_plain_optimum)
-
-    monkeypatch.setattr(security, "screen_iterate", screen_with_collapses)
-    for plain_barrier, has_reserve in ((0.0, False), (1e-6, True)):
-        options = SolverOptions(security=replace(LARGE_NETWORK.security, plain_barrier=plain_barrier))
-        result = solve_secured(network, policy, options=options)[0]
-        assert result.solution.security_rows.has_reactive_reserve == has_reserve
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm solve never sees its plain optimum")
 def test_warm_results_have_no_more_collapses_than_their_plain_optima():
     """Several of these intervals have more, so the outcome does not depend on one solve's rounding errors."""
     (original, policy), rng, warm_start = read_case("179_goc"), np.random.default_rng(93811), None

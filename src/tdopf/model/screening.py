@@ -14,6 +14,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 
 _SHARD_SIZE_MIN = 1_000_000  # Outages times buses: about 30 ms, which is what a process needs to prepare a point.
+_OUTAGES_PER_MARGIN = 300  # As many take the same time.
 
 
 def _create_empty_pairs() -> IntegerArray:
@@ -34,6 +35,8 @@ class ScreeningQuery:
     # if the outage affects their island.
     watched_terminals: IntegerArray = field(default_factory=_create_empty_pairs)
     watched_buses: IntegerArray = field(default_factory=_create_empty_pairs)
+    # If positive, the findings have only the outages' margins against a collapse at this fraction of each outage.
+    margin_fraction: float = 0.0
 
     def select_outages(self, outages: IntegerArray) -> Self:
         """Return the query of one shard."""
@@ -43,7 +46,8 @@ class ScreeningQuery:
 
     def list_shards(self, bus_count: int, max_shard_count: int) -> list[Self]:
         """Return at least one shard. They are interleaved, because slow outages are often adjacent."""
-        count = min(max_shard_count, len(self.outages) * bus_count // _SHARD_SIZE_MIN, len(self.outages)) or 1
+        size = len(self.outages) * bus_count * (_OUTAGES_PER_MARGIN if self.margin_fraction else 1)
+        count = min(max_shard_count, size // _SHARD_SIZE_MIN, len(self.outages)) or 1
         return [self.select_outages(self.outages[start::count]) for start in range(count)]
 
 
@@ -114,6 +118,23 @@ class ShortageTable(_Table):
 
 
 @dataclass(frozen=True, slots=True)
+class MarginTable(_Table):
+    """Per unit, and sorted by outage. An outage whose margin is large, or cannot be found, has no row."""
+
+    bus: IntegerArray
+    margin: FloatArray  # The further load that ``bus`` could take. It is negative beyond the collapse.
+    factor: FloatArray  # [row, end of the lost branch, (P, Q)]: its derivatives by the power into that branch.
+
+
+@dataclass(frozen=True, slots=True)
+class MarginTermTable(_Table):
+    """The largest other derivatives of the margins, by the master's variables. Sorted by outage."""
+
+    variable: IntegerArray
+    coefficient: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
 class ScreeningFindings:
     outages: OutageTable
     flows: FlowTable  # Of each branch, only the end with the higher loading.
@@ -121,6 +142,8 @@ class ScreeningFindings:
     shortages: ShortageTable
     watched_flows: FlowTable
     watched_voltages: VoltageTable
+    margins: MarginTable
+    margin_terms: MarginTermTable
 
 
 @dataclass(frozen=True, slots=True)
@@ -145,7 +168,8 @@ def create_empty_findings() -> ScreeningFindings:
         OutageTable(indices, flags, indices, floats, floats),
         ShortageTable(indices, floats, floats, floats),
     )
-    return ScreeningFindings(outages, flows, voltages, shortages, flows, voltages)
+    margins = MarginTable(indices, indices, floats, np.zeros((0, 2, 2))), MarginTermTable(indices, indices, floats)
+    return ScreeningFindings(outages, flows, voltages, shortages, flows, voltages, *margins)
 
 
 def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) -> ScreeningFindings:
@@ -155,6 +179,8 @@ def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) ->
     flows = FlowTable.concatenate_rows([part.flows for part in parts])
     voltages = VoltageTable.concatenate_rows([part.voltages for part in parts])
     flows, voltages = select_listed_rows(query, flows, voltages)
+    margins = MarginTable.concatenate_rows([part.margins for part in parts])
+    terms = MarginTermTable.concatenate_rows([part.margin_terms for part in parts])
     return ScreeningFindings(
         outages.select_rows(np.argsort(outages.outage)),
         _sort_flows(flows),
@@ -162,6 +188,8 @@ def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) ->
         shortages.select_rows(np.lexsort((shortages.base_mw, shortages.required_mw, shortages.outage))),
         _sort_flows(FlowTable.concatenate_rows([part.watched_flows for part in parts])),
         _sort_voltages(VoltageTable.concatenate_rows([part.watched_voltages for part in parts])),
+        margins.select_rows(np.argsort(margins.outage)),
+        terms.select_rows(np.argsort(terms.outage, kind="stable")),
     )
 
 

@@ -1,6 +1,6 @@
 """The opt-in policy under which a dispatch must withstand the outage of one branch or generator."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -13,6 +13,9 @@ DEFAULT_VOLTAGE_PRICE_PER_PU_H = 200_000.0
 DEFAULT_VOLTAGE_MARGIN_PU = 0.05
 DEFAULT_REACTIVE_RESERVE_FRACTION = 0.05
 DEFAULT_REACTIVE_RESERVE_PRICE_PER_MVARH = 200.0
+# The price of a lacking margin against a collapse, over that of an overload. At the default prices, the margins of a
+# double circuit's two outages then shed no load.
+MARGIN_PRICE_RATIO = 2.0
 
 # The release check refuses a result that does not list an excess above these thresholds.
 OVERLOAD_THRESHOLD = 0.01  # Relative to the post-outage rating.
@@ -46,6 +49,13 @@ class SecurityRows:
     bus_pairs: IntegerArray  # [row, (outage index, bus index)]
     bus_price: FloatArray  # Per pu; positive for the upper limit, and negative for the lower one.
     has_reactive_reserve: bool = False  # The master keeps it only after outages have lost their power flows.
+    margin_pairs: IntegerArray = field(default_factory=lambda: np.zeros((0, 2), np.int64))  # Like ``bus_pairs``.
+    margin_price: FloatArray = field(default_factory=lambda: np.zeros(0))  # Per MVA.
+
+
+def compute_margin_price(policy: SecurityPolicy) -> float:
+    """Return the $/h per MVA that an outage lacks for a power flow."""
+    return MARGIN_PRICE_RATIO * policy.overload_price_per_mvah
 
 
 def select_outages(network: TransmissionNetwork, policy: SecurityPolicy | None) -> tuple[BoolArray, BoolArray]:

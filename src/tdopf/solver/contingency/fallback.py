@@ -8,6 +8,7 @@ from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.solver.contingency.cases import CaseBuilder, Cases
+from tdopf.solver.contingency.collapse_point import CollapsePoint, CollapseSearch
 from tdopf.solver.contingency.mode_search import search_modes
 from tdopf.solver.contingency.power_flow import PowerFlowSolution, PowerFlowSolver, StepRules
 from tdopf.solver.contingency.voltage_controls import PowerFlowCase
@@ -16,6 +17,7 @@ from tdopf.solver.transmission.formulation import Formulation
 
 # With more buses that control a voltage, a search doubles the time of a collapse, and solves one in several hundred.
 _SEARCHED_BUS_LIMIT = 20
+_WIDTH_PER_TOLERANCE = 10  # The accuracy of a collapse's fraction, per pu of the reactive tolerance.
 
 
 class FallbackSolver:
@@ -34,6 +36,15 @@ class FallbackSolver:
             if solution := solver.solve_case(case, controls, rules):
                 return solution
         return search_modes(solver, case, controls) if len(controls.buses) <= _SEARCHED_BUS_LIMIT else None
+
+    def find_collapse(self, cases: Cases, index: int, required_fraction: float) -> CollapsePoint | None:
+        case, solution, sources = self._build_case(cases, index), self._point.solution, self._builder.sources
+        converter_mvar = () if solution.dc_line_power is None else solution.dc_line_power[:, 2:].T
+        q_mvar = np.concatenate([solution.generator_q_mvar, *converter_mvar]) * self._find_running_sources(cases, index)
+        q_pu = np.bincount(sources.bus, q_mvar, len(case.q_min)) / self._point.network.base_mva
+        lost_pu = (self._solver.compute_balance(case, self._solver.initial_x)[0] - 1j * q_pu) * case.is_energised
+        smallest_width = _WIDTH_PER_TOLERANCE * self._solver.options.reactive_tolerance_pu
+        return CollapseSearch(self._solver, case, lost_pu).find_collapse(required_fraction, smallest_width)
 
     def _find_running_sources(self, cases: Cases, index: int) -> BoolArray:
         is_running = self._builder.sources.in_service & (self._builder.source_island == cases.island[index])

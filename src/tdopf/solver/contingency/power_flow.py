@@ -146,6 +146,10 @@ class PowerFlowSolver:
         right_side[:, 2], right_side[:, 3] = slack_step * case.participation - errors[:, 0], -errors[:, 1]
         return self._matrix.solve_system(right_side)[:, :2], slack_step
 
+    def have_equal_signs(self, case: PowerFlowCase, *states: tuple[VoltageControls, FloatArray]) -> bool:
+        """Return whether det J has one sign in these modes and states, or 0 in all."""
+        return len({self.factor_jacobian(case, *state) and self._compute_sign(case) for state in states}) == 1
+
     def _has_collapsed(self, case: PowerFlowCase, controls: VoltageControls, x: FloatArray, stable_sign: float) -> bool:
         """Return whether det J has changed its sign, as it does between the upper and lower branch of a PV curve.
 

@@ -12,6 +12,9 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.screening import (
+    MarginTable,
+    MarginTermTable,
+    OutageTable,
     ScreeningFindings,
     ScreeningQuery,
     ShortageTable,
@@ -24,12 +27,19 @@ from tdopf.solver.contingency.cases import CaseBuilder, Cases
 from tdopf.solver.contingency.factors import OutageFactors
 from tdopf.solver.contingency.fallback import FallbackSolver
 from tdopf.solver.contingency.findings import FindingsCollector
-from tdopf.solver.contingency.gradients import Gradients, compute_gradients
+from tdopf.solver.contingency.gradients import (
+    Gradients,
+    compute_gradients,
+    compute_margin_gradients,
+    list_gradient_terms,
+)
 from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.lane_solver import FinishedLanes, LaneSolver
 from tdopf.solver.contingency.states import StateAssembler
 from tdopf.solver.options import ContingencyOptions, choose_contingency_options
 from tdopf.solver.transmission.formulation import build_formulation
+
+_SMALLEST_TERM, _MARGIN_TERM_LIMIT = 1e-3, 100  # Of the gradient of each margin.
 
 
 class OutageScreener:
@@ -54,6 +64,9 @@ class OutageScreener:
     ) -> Iterator[ScreeningFindings | None]:
         """Yield None after each step, at which another screening may run, and then the findings."""
         outages, cases = self._builder.list_cases(np.sort(query.outages))
+        if query.margin_fraction:
+            yield from self._iterate_margins(query, outages, cases)
+            return
         states = consume_states and StateAssembler(self._point, self._builder.graph, cases, consume_states)
         is_solved, slack_pu, parts = ~cases.is_energised, np.zeros(len(cases.outage)), []
         for label in np.unique(cases.island[~is_solved]).tolist():
@@ -132,6 +145,26 @@ class OutageScreener:
                 island, phasor = self._get_island(int(cases.island[case])), phasors[int(cases.outage[case])]
                 monitors = pairs[is_own & is_flow, 1], pairs[is_own & ~is_flow, 1]
                 yield np.flatnonzero(is_own), compute_gradients(self._builder, island, cases, case, phasor, *monitors)
+
+    def _iterate_margins(
+        self, query: ScreeningQuery, outages: OutageTable, cases: Cases
+    ) -> Iterator[ScreeningFindings | None]:
+        """An outage's margin is that of the island that it is in, unless only the smaller part of that survives."""
+        network, parts = self._point.network, [replace(create_empty_findings(), outages=outages)]
+        bus = np.append(network.branches.from_index, network.generators.bus_index)[cases.outage]
+        for case in np.flatnonzero(~cases.is_inverted & (cases.island == self._builder.graph.island[bus])).tolist():
+            island, fraction = self._get_island(int(cases.island[case])), query.margin_fraction
+            point = self._fallback.find_collapse(cases, case, fraction)
+            if found := point and compute_margin_gradients(self._builder, island, cases, case, point, fraction):
+                (margin_bus, margin_pu, gradients), outage = found, cases.outage[case : case + 1]
+                terms = list_gradient_terms(self._model, gradients, np.array([_SMALLEST_TERM]), _MARGIN_TERM_LIMIT)
+                margins = MarginTable(
+                    outage, np.array([margin_bus]), np.array([margin_pu]), gradients.by_lost_branch.real
+                )
+                margin_terms = MarginTermTable(outage[terms[0]], terms[1], terms[2].real)
+                parts.append(replace(create_empty_findings(), margins=margins, margin_terms=margin_terms))
+            yield None
+        yield merge_findings(query, parts)
 
     def _get_island(self, label: int) -> Island:
         if label not in self._islands:

@@ -52,6 +52,7 @@ class VoltageControls:
         self.holds_voltage[buses] = self.side == 0
         self._generation = self._select_generation(np.array([case.q_min, case.q_max]))
         self._return_count, self.switch_count = np.zeros((2, len(buses)), int)
+        self.voltage_error = np.zeros(len(buses))  # At the last call of ``compute_errors``.
         self._visit_counts, self.switches_singly = Counter([self.side.tobytes()]), False
 
     def resolve_cycle(self) -> bool:
@@ -91,8 +92,13 @@ class VoltageControls:
 
     def compute_errors(self, voltage: FloatArray, demand: FloatArray) -> FloatArray:
         errors, buses = (demand - self._generation) * self._is_energised, self.buses
-        errors[buses] = np.where(self.side == 0, voltage[buses] - self._setpoint, errors[buses])
+        self.voltage_error = voltage[buses] - self._setpoint
+        errors[buses] = np.where(self.side == 0, self.voltage_error, errors[buses])
         return errors
+
+    def compute_excesses(self, demand: FloatArray) -> FloatArray:
+        """Return the Q of each of ``buses`` above its maximum, or as a negative value that below its minimum."""
+        return demand[self.buses] - np.clip(demand[self.buses], self._q_min, self._q_max)
 
     def switch_modes(self, voltage: FloatArray, demand: FloatArray, mismatch_pu: float) -> bool:
         """Fix each bus that is beyond a limit, and free each whose voltage has crossed its setpoint.

@@ -3,13 +3,12 @@
 See docs/reference/security.md.
 """
 
-import math
 from dataclasses import replace
 from itertools import count
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray
 from tdopf.model.security import OVERLOAD_THRESHOLD
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.interface import ConvergenceError, MasterResult
@@ -54,23 +53,31 @@ class SecurityPasses:
     """The passes of a run depend only on its iterates, so a run that is repeated has the same ones."""
 
     def __init__(
-        self, task: SecurityTask, options: SecurityOptions, carried: CarriedRows, *, defers_screening: bool = False
+        self,
+        task: SecurityTask,
+        options: SecurityOptions,
+        carried: CarriedRows,
+        *,
+        defers_screening: bool = False,
+        restores_outages: bool = False,
     ) -> None:
+        self._restores_outages = restores_outages
         self._defers_screening, self.has_deferred_screening = defers_screening, False
         self._task, self._options, self._carried = task, options, carried
-        self._final_rows = NO_ROWS
+        self._final_rows, self._final_restoration = NO_ROWS, carried.restoration
         self.begin_run()
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
-        rows, reserve, _ = self._carried
-        return problem.replace_security(SecurityModel(self._task.policy, rows, reserve.is_needed))
+        rows, reserve, _, restoration, _ = self._carried
+        return problem.replace_security(
+            SecurityModel(self._task.policy, rows, reserve.is_needed, None, restoration.rows)
+        )
 
     def begin_run(self) -> None:
         self._coarse_count = self._options.coarse_pass_limit
         self._reserve, self._correction_count = self._carried.reserve, 0
-        self._stable_output: FloatArray | None = None  # P and Q at the last screening without further collapses.
-        self._retreat_count, self._awaits_plain_optimum = 0, False
+        self._restoration = self._carried.restoration
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
         self.last_screening: ScreenedIterate | None = None  # Of a converged iterate.
 
@@ -101,12 +108,7 @@ class SecurityPasses:
         if self._defers_screening:
             self.has_deferred_screening = True
             return False
-        if self._awaits_plain_optimum and iterate.barrier > self._options.plain_barrier:
-            return False
-        screening = screen_iterate(iterate, self._task, may_be_final=False)
-        self._awaits_plain_optimum = not self._awaits_plain_optimum and self._is_premature(iterate, screening)
-        if self._awaits_plain_optimum:
-            return False
+        screening = self._screen_iterate(iterate, may_be_final=False)
         if not self._needs_revision(iterate, screening, is_converged=False):
             self._coarse_count = 0
             if security := _correct_offsets(iterate, screening):
@@ -127,7 +129,7 @@ class SecurityPasses:
         is_unscreened = self._has_trusted_rows(iterate) or self.has_deferred_screening
         pass_limit = self._options.final_pass_limit + self._coarse_count * is_unscreened
         for pass_count in count():
-            screening = self.last_screening = screen_iterate(iterate, self._task, may_be_final=True)
+            screening = self.last_screening = self._screen_iterate(iterate, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, is_converged=True)
             if descent:
                 descent = continue_descent(descent, describe_pass(iterate, screening, is_settled), self._options)
@@ -144,11 +146,13 @@ class SecurityPasses:
                 break
         self._reserve = self._reserve.record_solution(screening.collapse_count, _has_reserve(iterate))
         self._final_rows = self._fit_final_rows(iterate, screening)
+        self._final_restoration = screening.restoration
 
     def fit_intermediate_rows(self, iterate: CoupledIterate) -> None:
         """Prepare ``complete_result`` for a converged ``iterate`` before the end of ``finish_run``."""
         if self.last_screening:
             self._final_rows = self._fit_final_rows(iterate, self.last_screening)
+            self._final_restoration = self.last_screening.restoration
         else:
             self._final_rows = iterate.problem.security.rows if iterate.problem.security else NO_ROWS
 
@@ -159,22 +163,21 @@ class SecurityPasses:
         return replace(result, unpriced_solution=solution, warm_start=warm_start, has_deferred_screening=has_deferred)
 
     def attach_final_rows(self, warm_start: bytes) -> bytes:
-        return attach_rows(warm_start, CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate)))
+        restoration = self._final_restoration, self._carried.restoration_age
+        return attach_rows(
+            warm_start, CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate), *restoration)
+        )
+
+    def _screen_iterate(self, iterate: CoupledIterate, *, may_be_final: bool) -> ScreenedIterate:
+        restoration = self._restoration if self._restores_outages else None
+        screening = screen_iterate(iterate, self._task, restoration, may_be_final=may_be_final)
+        self._restoration = screening.restoration
+        return screening
 
     def _has_trusted_rows(self, iterate: CoupledIterate) -> bool:
         """Carried rows were fitted at the last optimum, which is nearer to the next one than a running iterate is."""
         is_unscreened = bool(iterate.problem.security) and self._was_accurate is None
         return is_unscreened and self._carried.is_trusted and not has_only_exact_rows(iterate)
-
-    def _is_premature(self, iterate: CoupledIterate, screening: ScreenedIterate) -> bool:
-        """The first screening sets the tolerated collapses, of which a running iterate can have more than its optimum.
-
-        Devices would be rounded before that optimum, at prices without the rows.
-        """
-        if not self._options.plain_barrier:
-            return False
-        has_first_collapses = screening.collapse_count > 0 and math.isinf(self._reserve.tolerated_collapses)
-        return has_first_collapses and not (iterate.has_relaxed_devices() or has_only_exact_rows(iterate))
 
     def _fit_final_rows(self, iterate: CoupledIterate, screening: ScreenedIterate) -> OutageRows:
         """Return the rows of the next warm start. In a large network, it may converge before its first screening."""
@@ -214,20 +217,6 @@ class SecurityPasses:
             weight * problem.network.base_mva**2 * np.array([options.active_damping_ratio * (level > 0), 1.0, 0.0])
         )
         return Damping(np.tile(curvature, len(generation)), generation.flatten())
-
-    def _choose_retreat(self, iterate: CoupledIterate, screening: ScreenedIterate) -> Damping | None:
-        """Once the reserve has failed to prevent collapses, limit the distance from the last dispatch without them."""
-        options, further_count = self._options, screening.collapse_count - self._reserve.tolerated_collapses
-        if further_count <= 0:
-            self._stable_output = iterate.master.generation.flatten()
-        self._retreat_count += further_count > (not self._retreat_count) and _has_reserve(iterate)
-        if not self._retreat_count or self._stable_output is None:
-            return None
-        weight = options.first_retreat_damping * options.damping_growth ** (self._retreat_count - 1)
-        curvature = (
-            np.tile([1.0, 1.0, 0.0], len(self._stable_output) // 3) * weight * iterate.problem.network.base_mva**2
-        )
-        return Damping(curvature, self._stable_output)
 
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
         """In a large network, a row first gets a correction of its offset, which usually suffices."""
@@ -274,11 +263,10 @@ class SecurityPasses:
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         elif descent and descent.curvature:
             damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)
-        damping = self._choose_retreat(iterate, screening) or damping
         self._correction_count += bool(len(screening.state.outage))
         if (previous := iterate.problem.security) and len(previous.rows) and (not descent or descent.keeps_cuts):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
-        security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping)
+        security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping, screening.restoration.rows)
         error = screening.assessment.largest_error_pu
         barrier = error * min(error / options.large_error_pu, 1.0) ** 2
         # Feeders take long to return from a large barrier. As in a warm start, a small change of the cost needs none.

@@ -6,9 +6,9 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import norm
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray
 from tdopf.model.contingency import OperatingPoint
-from tdopf.solver.contingency.gradients import Gradients
+from tdopf.solver.contingency.gradients import VOLTAGE_PER_POWER, list_gradient_terms
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.master.security_pairs import Pairs, RowState, compute_limit_slopes, split_pairs
 from tdopf.solver.options import SecurityOptions
@@ -23,7 +23,6 @@ from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, decode_voltage_monitors
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
-_VOLTAGE_PER_POWER = 0.05  # The ratio of a dispatch's usual changes, which makes the terms of a correction comparable.
 _CUT_TOLERANCE = 2e-4  # A cut that is farther above its pair's value would hide better points.
 _SMALLEST_VIOLATION_PU, _SMALLEST_SLACK_PU, _COVERED_RATIO = 1e-4, 1e-3, 1.2
 
@@ -37,13 +36,13 @@ def fit_rows(
     is_flow, factor = pairs.monitor < terminal_count, np.empty((count, 2, 2), complex)
     factor[is_flow], factor[~is_flow] = screener.compute_factors(*split_pairs(terminal_count, pairs))
 
-    exact = np.append(*(np.flatnonzero(is_exact & pairs.is_solved & kind) for kind in (is_flow, ~is_flow)))
+    exact = np.append(*(np.flatnonzero(is_exact & kind) for kind in (is_flow, ~is_flow)))
     term_limit, is_exact = options.correction_term_limit // (len(exact) or 1), np.zeros(count, np.bool_)
     entries = [(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0, complex))]
     for indices, gradients in screener.compute_gradients(*split_pairs(terminal_count, pairs.select_pairs(exact))):
         factor[exact[indices]], is_exact[exact[indices]] = gradients.by_lost_branch, True
-        scale = np.where(is_flow[exact[indices]], 1.0, _VOLTAGE_PER_POWER) * options.smallest_correction
-        pair, variable, value = _list_correction(model, gradients, scale, term_limit)
+        scale = np.where(is_flow[exact[indices]], 1.0, VOLTAGE_PER_POWER) * options.smallest_correction
+        pair, variable, value = list_gradient_terms(model, gradients, scale, term_limit)
         entries.append((exact[indices[pair]], variable, value))
     row, variable, value = map(np.concatenate, zip(*entries, strict=True))
     sign = np.where(is_flow, 1.0, decode_voltage_monitors(terminal_count, pairs.monitor)[1])
@@ -82,7 +81,7 @@ def add_cuts(
     is_kept = (is_near | (state.price_share[kept] > options.cut_share)) & (distance > -_CUT_TOLERANCE)
     is_kept &= previous.is_exact[kept] & rows.is_exact[indices]
     old, new = (_list_output_gradients(model, each) for each in (previous.select_rows(kept), rows.select_rows(indices)))
-    size = norm(new, axis=1) + np.where(rows.monitor[indices] < len(model.terminal_bus), 1, _VOLTAGE_PER_POWER)
+    size = norm(new, axis=1) + np.where(rows.monitor[indices] < len(model.terminal_bus), 1, VOLTAGE_PER_POWER)
     is_kept &= norm(old - new, axis=1) > options.smallest_cut_difference * size
     order = np.flatnonzero(is_kept)[np.lexsort((-state.price_share[kept[is_kept]], indices[is_kept]))]
     order = order[np.arange(len(order)) - np.searchsorted(indices[order], indices[order]) < options.cut_limit]
@@ -101,8 +100,8 @@ def cover_violations(problem: MasterProblem, iterate: MasterIterate, barrier: fl
     From violated rows, the first step would try to remove excesses that no dispatch can, and lose the balances.
     A binding row with a small violation keeps its multiplier instead.
     """
-    for limits, rows in problem.constraints.list_families(OutageLimits):
-        excesses, bounds = problem.constraints.get_family(OutageExcesses)
+    families = problem.constraints.list_families(OutageLimits), problem.constraints.list_families(OutageExcesses)
+    for (limits, rows), (excesses, bounds) in zip(*families, strict=True):
         value, owner = problem.evaluate_point(iterate).inequality[rows], limits.excess_variable - excesses.start
         growth, is_binding = np.zeros(len(excesses.element)), iterate.z[rows] > iterate.s[rows]
         tolerated_pu = np.maximum(
@@ -122,34 +121,3 @@ def _list_output_gradients(model: Formulation, rows: OutageRows) -> sparse.csr_a
     return sparse.hstack(
         [sparse.csr_array(rows.factor.reshape(-1, 4)), rows.correction[:, 2 * len(model.load) :]], format="csr"
     )
-
-
-def _list_correction(
-    model: Formulation, gradients: Gradients, threshold: FloatArray, term_limit: int
-) -> tuple[IntegerArray, IntegerArray, ComplexArray]:
-    """Return (pair, variable, coefficient) of each pair's largest terms, of which each is a branch, bus or source."""
-    by_branch, by_voltage, by_source = gradients.by_branch, gradients.by_voltage, gradients.by_source
-    by_difference = abs(by_branch[..., 0]) + abs(by_branch[..., 1] - by_branch[..., 2]) / 2
-    by_mean = abs(by_branch[..., 1] + by_branch[..., 2])
-    size = np.hstack(
-        [
-            by_difference / abs(model.mutual_admittance[2 * gradients.branch]) + _VOLTAGE_PER_POWER * by_mean,
-            _VOLTAGE_PER_POWER * abs(by_voltage),
-            abs(by_source).sum(axis=2),
-        ]
-    )
-    if term_limit < size.shape[1]:
-        threshold = np.maximum(threshold, np.partition(size, -term_limit - 1, axis=1)[:, -term_limit - 1])
-    parts = np.split(size > threshold[:, None], np.cumsum([len(gradients.branch), len(gradients.bus)]), axis=1)
-    (branch_pair, branch), (bus_pair, bus), (source_pair, source) = map(np.nonzero, parts)
-    ends = model.terminal_bus.reshape(-1, 2)[gradients.branch[branch]].astype(np.int64)
-    by_output, generator = by_source[source_pair, source], gradients.source[source]
-    by_output[:, 0] += model.q_per_p[generator] * by_output[:, 1]
-    variables = [
-        2 * ends[:, [0, 1, 0, 1]] + [0, 0, 1, 1],
-        2 * gradients.bus[bus] + 1,
-        2 * len(model.load) + 3 * generator[:, None] + [0, 1],
-    ]
-    values = [by_branch[branch_pair, branch][:, [0, 0, 1, 2]] * [1, -1, 1, 1], by_voltage[bus_pair, bus], by_output]
-    pair = np.concatenate([branch_pair.repeat(4), bus_pair, source_pair.repeat(2)])
-    return pair, np.concatenate(variables, axis=None), np.concatenate(values, axis=None)

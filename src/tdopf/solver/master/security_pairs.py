@@ -49,7 +49,6 @@ class Pairs(NamedTuple):
     is_exact: BoolArray  # Its row has the exact gradient.
     error: FloatArray  # Of the largest excess of its rows; 0 without one.
     price_share: FloatArray  # Of all of its rows.
-    is_solved: BoolArray  # Otherwise the outage has no power flow, and the value is that of the row.
 
     @property
     def excess(self) -> FloatArray:
@@ -78,7 +77,7 @@ class Assessment(NamedTuple):
 
 
 def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, state: RowState) -> Pairs:
-    """Return the candidates of ``findings``, and the pair of each row whose monitor is still energised."""
+    """Return the candidates of ``findings``, and the pair of each row that still has a value after its outage."""
     terminal_count = 2 * len(network.branches.from_index)
     flows = FlowTable.concatenate_rows([findings.watched_flows, findings.flows])
     watched, buses = findings.watched_voltages, network.buses  # It has the nearer limit, and a row may have the other.
@@ -87,16 +86,14 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     voltages = VoltageTable.concatenate_rows([watched, findings.voltages, other_side])
     voltage = np.array([voltages.voltage_pu, voltages.limit_pu])
     voltage = np.where(voltages.is_upper, voltage, VOLTAGE_MIRROR_PU - voltage)
-    is_kept = np.isin(state.outage, findings.outages.outage[~findings.outages.is_converged]) & ~state.is_cut
-    outage = np.concatenate([flows.outage, voltages.outage, state.outage[is_kept]])
-    voltage_monitor = encode_voltage_monitors(terminal_count, voltages.bus, voltages.is_upper)
-    monitor = np.concatenate([flows.terminal, voltage_monitor, state.monitor[is_kept]])
-    value = np.concatenate([flows.power_mva / network.base_mva, voltage[0], state.value[is_kept]])
-    limit = np.concatenate([flows.limit_mva / network.base_mva, voltage[1], state.limit[is_kept]])
+    outage = np.append(flows.outage, voltages.outage)
+    monitor = np.append(flows.terminal, encode_voltage_monitors(terminal_count, voltages.bus, voltages.is_upper))
+    value = np.append(flows.power_mva / network.base_mva, voltage[0])
+    limit = np.append(flows.limit_mva / network.base_mva, voltage[1])
     count, distinct = len(outage), np.unique(compute_pair_keys(outage, monitor), return_index=True)[1]
-    scale, is_solved = np.where(monitor < terminal_count, limit, 1.0), np.arange(count) < count - is_kept.sum()
+    scale = np.where(monitor < terminal_count, limit, 1.0)
     (has_row, is_exact), (error, share) = np.zeros((2, count), np.bool_), np.zeros((2, count))
-    pairs = Pairs(outage, monitor, value, limit, scale, has_row, is_exact, error, share, is_solved)
+    pairs = Pairs(outage, monitor, value, limit, scale, has_row, is_exact, error, share)
     pairs = pairs.select_pairs(distinct[np.isfinite(limit[distinct])])
     rows, indices = pairs.find_rows(state)
     np.add.at(pairs.price_share, indices, state.price_share[rows])
@@ -104,21 +101,6 @@ def collect_pairs(network: TransmissionNetwork, findings: ScreeningFindings, sta
     modelled = np.full(len(pairs.limit), -np.inf)
     np.maximum.at(modelled, indices, state.excess[rows])
     pairs.error[indices] = abs(pairs.excess - modelled)[indices]
-    return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
-
-
-def add_collapse_guards(network: TransmissionNetwork, pairs: Pairs, unsolved: IntegerArray) -> Pairs:
-    """Add a lower voltage limit that just binds at each end of the ``unsolved`` outages that have no pair.
-
-    A collapse hides its outage's low voltages, so nothing else would keep a dispatch from deepening it.
-    """
-    branches, outage = network.branches, np.setdiff1d(unsolved, pairs.outage)
-    ends = np.append([branches.from_index, branches.to_index], [network.generators.bus_index] * 2, axis=1)
-    outage, bus = np.unique([np.tile(outage, 2), ends[:, outage].ravel()], axis=1)
-    limit, flags = VOLTAGE_MIRROR_PU - network.buses.voltage_min_pu[bus], np.zeros(len(bus), np.bool_)
-    monitor, zeros = encode_voltage_monitors(2 * len(branches.from_index), bus, flags), np.zeros(len(bus))
-    guards = Pairs(outage, monitor, limit.astype(complex), limit, zeros + 1, flags, flags, zeros, zeros, flags)
-    pairs = Pairs._make(map(np.append, pairs, guards))
     return pairs.select_pairs(np.lexsort((-pairs.excess, pairs.monitor >> 1)))
 
 
@@ -152,7 +134,7 @@ def select_row_pairs(pairs: Pairs, terminal_count: int, options: SecurityOptions
     distance /= np.where(is_flow, options.candidate_flow_distance, options.candidate_voltage_distance_pu)
     is_binding, rank = pairs.price_share >= BINDING_SHARE, np.arange(len(owner)) - first[owner]
     is_candidate = (rank < options.new_row_count) & (distance < 1)
-    is_selected = is_binding | is_candidate | ~pairs.is_solved
+    is_selected = is_binding | is_candidate
     # A row is often far from its limit only because a pass has overshot, and the next one would return to it.
     spare = np.flatnonzero(pairs.has_row & ~is_selected)
     is_selected[spare[np.argsort(distance[spare])[: int(options.spare_row_ratio * is_selected.sum()) + 1]]] = True

@@ -10,12 +10,12 @@ from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import SecurityPolicy, SecurityRows
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.security_margins import Restoration, advance_restoration, describe_margins
 from tdopf.solver.master.security_pairs import (
     BINDING_SHARE,
     Assessment,
     Pairs,
     RowState,
-    add_collapse_guards,
     assess_pairs,
     collect_pairs,
     split_pairs,
@@ -38,9 +38,14 @@ class ScreenedIterate(NamedTuple):
     pairs: Pairs
     assessment: Assessment
     collapse_count: int  # Of the outages without a power flow.
+    restoration: Restoration = Restoration()  # For the next pass.
+    is_restoring: bool = False  # See ``RestorationStep.is_unfinished``.
 
 
-def screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final: bool) -> ScreenedIterate:
+def screen_iterate(
+    iterate: CoupledIterate, task: SecurityTask, restoration: Restoration | None = None, *, may_be_final: bool
+) -> ScreenedIterate:
+    """Without ``restoration``, an outage that has no power flow gets no rows."""
     options, network = iterate.options.security, iterate.problem.network
     state = describe_rows(iterate.point, task.policy)
     point = task.create_point(build_solution(iterate.problem, iterate.master, *iterate.power.T.copy()))
@@ -61,13 +66,20 @@ def screen_iterate(iterate: CoupledIterate, task: SecurityTask, *, may_be_final:
         pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1), options.error_weight
     )
     unsolved = findings.outages.outage[~findings.outages.is_converged]
-    if not has_only_exact_rows(iterate):
-        pairs = add_collapse_guards(point.network, pairs, unsolved)
-    return ScreenedIterate(point, state, pairs, assessment, len(unsolved))
+    if not restoration:
+        return ScreenedIterate(point, state, pairs, assessment, len(unsolved))
+    step = advance_restoration(
+        restoration, iterate.point, point, unsolved, task, options.get_restoration(iterate.problem.bus_count)
+    )
+    assessment = assessment._replace(
+        gap=np.inf if step.is_unfinished else assessment.gap + step.gap,
+        largest_error_pu=max(assessment.largest_error_pu, step.largest_error_pu),
+    )
+    return ScreenedIterate(point, state, pairs, assessment, len(unsolved), step.restoration, step.is_unfinished)
 
 
 def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
-    if not (families := point.constraints.list_families(OutageLimits)):
+    if not (point.problem.security and len(point.problem.security.rows)):
         return RowState(
             NO_ROWS.outage,
             NO_ROWS.monitor,
@@ -77,7 +89,7 @@ def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
             NO_ROWS.is_exact,
             NO_ROWS.is_exact,
         )
-    (family, indices), problem = families[0], point.problem
+    (family, indices), problem = point.constraints.get_family(OutageLimits), point.problem
     rows, price = family.rows, compute_excess_prices(problem.network, policy, family.rows.monitor >> 1)
     limit = rows.limit + rows.limit_slope * point.iterate.x[family.voltage_variable]
     share = point.iterate.z[indices] / (problem.cost_scale * price)
@@ -90,11 +102,14 @@ def price_rows(point: MasterPoint, policy: SecurityPolicy) -> SecurityRows:
     sign = decode_voltage_monitors(terminal_count, state.monitor[~is_flow])[1]
     terminal_price = policy.overload_price_per_mvah * state.price_share[is_flow]
     bus_price = sign * policy.voltage_price_per_pu_h * state.price_share[~is_flow]
-    security = point.problem.security
+    security, margins = point.problem.security, describe_margins(point)
+    margin_bus = decode_voltage_monitors(terminal_count, margins.rows.monitor)[0]
     return SecurityRows(
         *_merge_cuts(terminal_pairs, terminal_price),
         *_merge_cuts(bus_pairs, bus_price),
         bool(security and security.has_reactive_reserve),
+        np.column_stack([margins.rows.outage, margin_bus]),
+        margins.price / point.problem.network.base_mva,
     )
 
 
@@ -111,7 +126,8 @@ def compute_tolerated_gap(iterate: CoupledIterate, iteration_count: int | None =
 
 
 def compute_true_cost(iterate: CoupledIterate, screening: ScreenedIterate) -> float:
-    return iterate.compute_objective() - iterate.point.damping_cost + screening.assessment.hidden_penalty
+    steering_cost = iterate.point.damping_cost + describe_margins(iterate.point).shortfall_cost
+    return iterate.compute_objective() - steering_cost + screening.assessment.hidden_penalty
 
 
 def estimate_price_error(iterate: CoupledIterate, screening: ScreenedIterate) -> float:
@@ -139,6 +155,8 @@ def describe_pass(iterate: CoupledIterate, screening: ScreenedIterate, is_settle
         tolerated_gap,
         bool(is_binding.any()),
         bool(is_binding[state.is_cut].any()),
+        screening.collapse_count,
+        screening.is_restoring,
     )
 
 

@@ -29,6 +29,7 @@ class Descent(NamedTuple):
     curvature: float = 0.0  # Of the proximal term, in $/h per unit squared.
     earlier_cost: float = np.inf  # The least of the earlier descents.
     has_tried_inexact_rows: bool = False
+    collapse_count: int = 0  # Of the outages without a power flow at ``center``.
 
     @property
     def keeps_cuts(self) -> bool:
@@ -46,11 +47,17 @@ class PassResult(NamedTuple):
     tolerated_gap: float
     has_binding_rows: bool
     has_binding_cuts: bool
+    collapse_count: int = 0
+    is_restoring: bool = False  # The next pass tries to restore an outage's power flow, or gives that up.
 
 
 def continue_descent(descent: Descent, result: PassResult, options: SecurityOptions) -> Descent | None:
     """Return the state for the pass after ``result``, or None at the end of the last descent."""
     was_exact, gain = descent.has_exact_rows(options), descent.cost - result.cost
+    if result.collapse_count != descent.collapse_count and np.isfinite(gain):  # A collapse hides its outage's excesses.
+        gain = abs(gain) * np.sign(descent.collapse_count - result.collapse_count)
+    elif result.is_restoring:
+        gain = abs(gain)
     # A damped pass that has gained may have stopped short.
     is_finished = was_exact and result.is_settled and (not descent.curvature or gain <= result.tolerated_gap)
     if is_finished or descent.pass_count >= options.descent_pass_limit:
@@ -58,7 +65,10 @@ def continue_descent(descent: Descent, result: PassResult, options: SecurityOpti
     descent = descent._replace(pass_count=descent.pass_count + 1)
     if gain >= 0 or not was_exact:
         return descent._replace(
-            cost=result.cost, center=result.output, curvature=descent.curvature / options.damping_growth
+            cost=result.cost,
+            center=result.output,
+            curvature=descent.curvature / options.damping_growth,
+            collapse_count=result.collapse_count,
         )
     secant = -options.secant_damping * gain / max(float(np.square(result.output - descent.center).sum()), 1e-12)
     return descent._replace(curvature=max(options.damping_growth * descent.curvature, secant))
@@ -73,6 +83,7 @@ def _begin_next_descent(descent: Descent, result: PassResult, options: SecurityO
             beginning=Beginning.WITHOUT_CUTS,
             cost=result.cost,
             center=result.output,
+            collapse_count=result.collapse_count,
             has_tried_inexact_rows=descent.has_tried_inexact_rows,
         )
     if descent.has_tried_inexact_rows or not result.has_binding_rows:

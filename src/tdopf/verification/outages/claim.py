@@ -18,6 +18,7 @@ from tdopf.verification.outages.equations import (
     ERROR_TOLERANCES_PU,
     FLOW,
     GENERATION_MIN,
+    MARGIN,
     VOLTAGE_MIN,
 )
 from tdopf.verification.outages.report import (
@@ -36,7 +37,7 @@ from tdopf.verification.outages.states import OutageVerifier, StateFindings
 
 _LISTED_COUNT = 10
 # By the kind of limit: how far two power flows of one outage may differ, as a fraction of baseMVA or in pu.
-_VALUE_TOLERANCES_PU = np.array([5e-3, 1e-3, 1e-3, 2e-2, 2e-2])
+_VALUE_TOLERANCES_PU = np.array([5e-3, 1e-3, 1e-3, 2e-2, 2e-2, 0.0])
 _LOSS_TOLERANCE = 1e-6
 _PRICE_EXCESS_FRACTION = 0.01
 
@@ -82,9 +83,12 @@ def create_security_report(policy: SecurityPolicy, screening: CheckedScreening, 
     row_keys = (
         encode_keys(flow_outage, FLOW, terminal >> 1),
         encode_keys(voltage_outage, VOLTAGE_MIN + (rows.bus_price > 0), bus),
+        encode_keys(rows.margin_pairs[:, 0], MARGIN, rows.margin_pairs[:, 1]),
     )
     keys, price = select_binding_rows(
-        policy, np.append(*row_keys), np.append(rows.terminal_price, np.abs(rows.bus_price))
+        policy,
+        np.concatenate(row_keys),
+        np.concatenate([rows.terminal_price, np.abs(rows.bus_price), rows.margin_price]),
     )
     values, base_mva = LimitRows.from_states(screening.states), screening.verifier.point.network.base_mva
     binding = values.find_rows(keys)
@@ -127,7 +131,7 @@ def read_security_report(
     if findings.violations:
         return None
     limits, group = np.unique(binding.limit, return_inverse=True)
-    total_price = np.bincount(group, price, len(limits))[group]
+    total_price = np.where(binding.kind == MARGIN, price, np.bincount(group, price, len(limits))[group])
     is_valid = (price > 0) & (total_price <= (1 + _PRICE_EXCESS_FRACTION) * get_excess_prices(policy, binding.kind))
     _report_rows(
         findings, network, binding.select_rows(~is_valid), "shadow_price", "not between 0 and the policy's price"
@@ -149,13 +153,20 @@ def _read_limit_rows(
 ) -> LimitRows:
     branches = {b"branch.%d" % (row + 1): row for row in np.flatnonzero(network.branches.in_service).tolist()}
     buses = {b"bus.%d" % number: row for row, number in enumerate(network.buses.number.tolist())}
-    indices_by_kind = (branches, buses, buses, {b"gen.*": 0}, {b"gen.*": 0})
+    indices_by_kind = (
+        branches,
+        buses,
+        buses,
+        {b"gen.*": 0},
+        {b"gen.*": 0},
+        buses if table_name == SECURITY_LIMITS.name else {},
+    )
     kind_by_name = {name: kind for kind, name in enumerate(LIMIT_NAMES.tolist())}
     parts, seen = [], set()
     for outage, element, limit in zip(*(stated[name].tolist() for name in ("outage", "element", "limit")), strict=True):
         kind = kind_by_name.get(limit, -1)
         part = outage_by_name.get(outage, -1), kind, indices_by_kind[kind].get(element, -1)
-        if (min(part) < 0 or (part in seen and kind < GENERATION_MIN)) and len(findings.violations) < _LISTED_COUNT:
+        if (min(part) < 0 or (part in seen and element != b"gen.*")) and len(findings.violations) < _LISTED_COUNT:
             name = (b"%b after %b" % (element, outage)).decode(errors="replace")
             findings.add_violation(name, "unknown_row" if min(part) < 0 else "duplicate_row", detail=f"in {table_name}")
         while part in seen:  # Each island can lack generation.

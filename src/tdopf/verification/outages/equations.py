@@ -17,6 +17,7 @@ _SETPOINT_TOLERANCE_PU = 2e-4
 _SURPLUS_TOLERANCE_MW = 1e-6  # Within it, an outage loses as much load as generation.
 
 FLOW, VOLTAGE_MIN, VOLTAGE_MAX, GENERATION_MIN, GENERATION_MAX = range(5)  # The kinds of limits.
+MARGIN = 5  # A further kind, which constrains a dispatch, but has no value in a state.
 
 
 class Thresholds(NamedTuple):

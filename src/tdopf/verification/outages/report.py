@@ -9,18 +9,26 @@ from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray, NameArray, e
 from tdopf.model.contingency import OutageStatus
 from tdopf.model.result import Columns, Tables, select_rows
 from tdopf.model.result_tables import SECURITY_LIMITS, SECURITY_OUTAGES, SECURITY_VIOLATIONS
-from tdopf.model.security import OVERLOAD_THRESHOLD, SHORTAGE_THRESHOLD_MW, VOLTAGE_THRESHOLD_PU, SecurityPolicy
+from tdopf.model.security import (
+    OVERLOAD_THRESHOLD,
+    SHORTAGE_THRESHOLD_MW,
+    VOLTAGE_THRESHOLD_PU,
+    SecurityPolicy,
+    compute_margin_price,
+)
 from tdopf.model.security_status import SecurityStatus
 from tdopf.model.transmission import Generators, TransmissionNetwork
 from tdopf.verification.findings import TOLERANCE_PU
-from tdopf.verification.outages.equations import FLOW, GENERATION_MIN, VOLTAGE_MAX, VOLTAGE_MIN
+from tdopf.verification.outages.equations import FLOW, MARGIN, VOLTAGE_MAX, VOLTAGE_MIN
 from tdopf.verification.outages.states import StateFindings
 
 # By the kind of limit.
-LIMIT_NAMES = encode_names(["apparent_power_max", "voltage_min", "voltage_max", "p_min", "p_max"])
-UNIT_NAMES = encode_names(["MVA", "pu", "pu", "MW", "MW"])
-_SIGNS = np.array([1, -1, 1, -1, 1])
-_THRESHOLDS = np.array([OVERLOAD_THRESHOLD, *[VOLTAGE_THRESHOLD_PU] * 2, *[SHORTAGE_THRESHOLD_MW] * 2])
+LIMIT_NAMES = encode_names(
+    ["apparent_power_max", "voltage_min", "voltage_max", "p_min", "p_max", "stability_margin_min"]
+)
+UNIT_NAMES = encode_names(["MVA", "pu", "pu", "MW", "MW", "MVA"])
+_SIGNS = np.array([1, -1, 1, -1, 1, -1])
+_THRESHOLDS = np.array([OVERLOAD_THRESHOLD, *[VOLTAGE_THRESHOLD_PU] * 2, *[SHORTAGE_THRESHOLD_MW] * 2, 0.0])
 
 # As fractions of the policy's price: a row with a lower multiplier does not bind, and a limit whose rows' multipliers
 # have a higher sum is exceeded at that price.
@@ -93,14 +101,17 @@ class SecurityReport:
     is_solved: BoolArray
     losses: FloatArray  # As in StateFindings.
     violations: LimitRows
-    binding: LimitRows  # Their values are NaN if the outage has no power flow, or de-energises the element.
+    binding: (
+        LimitRows  # Their values are NaN if the outage has no power flow, or de-energises the element, and in a margin.
+    )
     binding_price: FloatArray
     has_reactive_reserve: bool
 
 
 def get_excess_prices(policy: SecurityPolicy, kind: IntegerArray) -> FloatArray:
     """Return the $/h per unit of an excess of each ``kind``. A lack of generation has no price."""
-    return np.array([policy.overload_price_per_mvah, *[policy.voltage_price_per_pu_h] * 2, 0.0, 0.0])[kind]
+    voltage_prices = [policy.voltage_price_per_pu_h] * 2
+    return np.array([policy.overload_price_per_mvah, *voltage_prices, 0.0, 0.0, compute_margin_price(policy)])[kind]
 
 
 def select_binding_rows(
@@ -142,9 +153,9 @@ def name_outages(network: TransmissionNetwork, outage: IntegerArray) -> NameArra
 
 
 def name_elements(network: TransmissionNetwork, rows: LimitRows) -> NameArray:
-    is_bus = (rows.kind == VOLTAGE_MIN) | (rows.kind == VOLTAGE_MAX)
+    is_bus = np.isin(rows.kind, (VOLTAGE_MIN, VOLTAGE_MAX, MARGIN))
     number = np.where(is_bus, network.buses.number[rows.index * is_bus], rows.index + 1).astype("S20")
-    return np.where(rows.kind >= GENERATION_MIN, b"gen.*", np.char.add(np.where(is_bus, b"bus.", b"branch."), number))
+    return np.where(is_bus | (rows.kind == FLOW), np.char.add(np.where(is_bus, b"bus.", b"branch."), number), b"gen.*")
 
 
 def build_security_tables(network: TransmissionNetwork, policy: SecurityPolicy, report: SecurityReport) -> Tables:

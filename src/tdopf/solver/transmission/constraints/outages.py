@@ -5,7 +5,7 @@ right angle to itself. It couples all of a row's variables, so each flow's row h
 """
 
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, TypeVar
 
 import numpy as np
 
@@ -122,7 +122,10 @@ class OutageLimits(BorderedFamily):
         np.subtract.at(multipliers.generator, np.divmod(sums.linear_variable[is_output] - start, 3), price[is_output])
 
 
-def list_row_values(model: Formulation, rows: OutageRows) -> RowValues:
+_Limits = TypeVar("_Limits", bound=OutageLimits)
+
+
+def list_row_values(model: Formulation, rows: OutageRows, *, has_own_voltages: bool = True) -> RowValues:
     terminal_count, index = len(model.terminal_bus), np.arange(len(rows))
     is_flow, is_branch_lost = rows.monitor < terminal_count, rows.outage < terminal_count // 2
     bus, sign = decode_voltage_monitors(terminal_count, rows.monitor[~is_flow])
@@ -137,7 +140,7 @@ def list_row_values(model: Formulation, rows: OutageRows) -> RowValues:
         linear_variable=np.concatenate(
             [2 * bus + 1, (2 * len(model.load) + 3 * generator[:, None] + [0, 1]).ravel(), correction.col]
         ),
-        linear_factor=np.concatenate([sign, by_output.ravel(), correction.data]),
+        linear_factor=np.concatenate([sign * has_own_voltages, by_output.ravel(), correction.data]),
         offset=rows.offset,
     )
 
@@ -162,9 +165,19 @@ def build_outage_limits(
     element, first_row, owner = np.unique(rows.monitor >> 1, return_index=True, return_inverse=True)
     upper = _LARGEST_EXCESS_PER_LIMIT * (rows.limit + rows.limit_slope)[first_row]
     excesses = OutageExcesses(len(model.lower), element, upper, compute_excess_prices(network, policy, element))
+    return excesses, build_row_family(OutageLimits, model, rows, list_row_values(model, rows), excesses, owner)
 
-    sums, index = list_row_values(model, rows), np.arange(len(rows))
-    is_flow = rows.monitor < len(model.terminal_bus)
+
+def build_row_family(
+    kind: type[_Limits],
+    model: Formulation,
+    rows: OutageRows,
+    sums: RowValues,
+    excesses: OutageExcesses,
+    owner: IntegerArray,
+) -> _Limits:
+    """``owner`` is each row's index among ``excesses``."""
+    index, element, is_flow = np.arange(len(rows)), excesses.element, rows.monitor < len(model.terminal_bus)
     value_row = np.append(sums.part_row.repeat(4), sums.linear_row)
     value_variable = np.append(list_terminal_variables(model, sums.part_terminal), sums.linear_variable)
     flow_entries, tangential_term = np.flatnonzero(is_flow[value_row]), len(rows) + np.cumsum(is_flow) - 1
@@ -179,8 +192,7 @@ def build_outage_limits(
         kept_variable=excesses.start + np.arange(len(element)),
         kept_vertex=vertices[: len(element)],
     )
-    limits = OutageLimits(pattern, rows, sums, index[is_flow], flow_entries, voltage_variable, excess_variable)
-    return excesses, limits
+    return kind(pattern, rows, sums, index[is_flow], flow_entries, voltage_variable, excess_variable)
 
 
 def _group_unknowns(owner: IntegerArray) -> IntegerArray:

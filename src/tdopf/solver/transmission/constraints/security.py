@@ -5,10 +5,11 @@ from typing import NamedTuple
 from tdopf.model.security import SecurityPolicy
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.transmission.constraints.catalog import Constraints, append_priced_variables
+from tdopf.solver.transmission.constraints.margins import build_collapse_margins
 from tdopf.solver.transmission.constraints.outages import build_outage_limits
 from tdopf.solver.transmission.constraints.reactive_reserve import build_reactive_reserve
 from tdopf.solver.transmission.formulation import Formulation
-from tdopf.solver.transmission.outage_rows import OutageRows
+from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows
 from tdopf.solver.transmission.secondary_costs import Damping
 
 
@@ -17,6 +18,7 @@ class SecurityModel(NamedTuple):
     rows: OutageRows
     has_reactive_reserve: bool
     damping: Damping | None = None
+    margins: OutageRows = NO_ROWS
 
 
 def add_security_families(
@@ -28,4 +30,7 @@ def add_security_families(
         model = append_priced_variables(model, families)
     if len(security.rows):
         families += build_outage_limits(network, security.policy, model, security.rows)
+        model = append_priced_variables(model, families)
+    if len(security.margins):
+        families += build_collapse_margins(network, security.policy, model, security.margins)
     return append_priced_variables(model, families), Constraints(families)

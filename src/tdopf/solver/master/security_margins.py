@@ -1,0 +1,140 @@
+"""The rows that restore an outage's power flow, and the decision to abandon an outage.
+
+Each row keeps the *margin* of ``contingency/gradients.py`` positive. Its shortfall is a priced variable of its own,
+so it never pays for another outage's excess.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from scipy import sparse
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.contingency import OperatingPoint
+from tdopf.model.screening import ScreeningFindings, ScreeningQuery, create_empty_findings
+from tdopf.model.security_task import SecurityTask
+from tdopf.solver.master.security_pairs import BINDING_SHARE
+from tdopf.solver.options import RestorationOptions
+from tdopf.solver.transmission.constraints.margins import (
+    MARGIN_MIRROR_PU,
+    CollapseMargins,
+    MarginShortfalls,
+    list_margin_values,
+)
+from tdopf.solver.transmission.outage_rows import NO_ROWS, OutageRows, compute_pair_keys, encode_voltage_monitors
+from tdopf.solver.transmission.problem import MasterPoint
+
+_NO_OUTAGES = np.zeros(0, np.int64)
+
+
+class Restoration(NamedTuple):
+    rows: OutageRows = NO_ROWS  # The latest come first.
+    abandoned: IntegerArray = _NO_OUTAGES  # They get no rows.
+    # Each outage once for every screening at which it had no power flow, and for every one at which its rows agreed.
+    attempted: IntegerArray = _NO_OUTAGES
+    unaffordable: IntegerArray = _NO_OUTAGES
+
+
+class MarginState(NamedTuple):
+    """The master's rows at a point."""
+
+    rows: OutageRows
+    margin: FloatArray  # Per unit.
+    price: FloatArray  # Of the multipliers, in $/h per unit.
+    is_binding: np.ndarray
+    shortfall_cost: float  # $/h
+
+
+class RestorationStep(NamedTuple):
+    restoration: Restoration
+    is_unfinished: bool  # An outage without a power flow has a new row, or has lost its rows.
+    gap: float  # In $/h: what the errors of the other rows cost.
+    largest_error_pu: float
+
+
+def describe_margins(point: MasterPoint) -> MarginState:
+    if not (families := point.constraints.list_families(CollapseMargins)):
+        return MarginState(NO_ROWS, NO_ROWS.limit, NO_ROWS.limit, NO_ROWS.is_exact, 0.0)
+    (family, indices), shortfalls = families[0], point.constraints.get_family(MarginShortfalls)[0]
+    price = point.iterate.z[indices] / point.problem.cost_scale
+    cost = float(shortfalls.price @ point.iterate.x[shortfalls.variables])
+    is_binding = price >= BINDING_SHARE * shortfalls.price[0]
+    return MarginState(family.rows, MARGIN_MIRROR_PU - family.values.real, price, is_binding, cost)
+
+
+def advance_restoration(
+    previous: Restoration,
+    master: MasterPoint,
+    point: OperatingPoint,
+    unsolved: IntegerArray,
+    task: SecurityTask,
+    options: RestorationOptions,
+) -> RestorationStep:
+    """``unsolved`` are the outages without a power flow at ``point``, which is the state of ``master``."""
+    state = describe_margins(master)
+    restoration = abandon_outages(previous, state, unsolved, options)
+    outages = select_measured_outages(state, np.setdiff1d(unsolved, restoration.abandoned), options.outage_limit)
+    outages = np.setdiff1d(outages, restoration.abandoned)
+    query = ScreeningQuery(outages, margin_fraction=options.required_fraction)
+    findings = task.screen_outages(point, query, may_be_final=False) if len(outages) else create_empty_findings()
+    fitted, old = fit_margin_rows(master, findings, options.required_margin_pu), state.rows
+    keys, old_keys = (compute_pair_keys(each.outage, each.monitor) for each in (fitted, old))
+    is_replaced, is_abandoned = np.isin(old_keys, keys), np.isin(old.outage, restoration.abandoned)
+    is_refuted = (state.margin < 0) & ~np.isin(old.outage, unsolved) & ~is_replaced
+    # A row for another bus guards against another cause of the collapse.
+    rows = (
+        OutageRows.concatenate_rows([fitted, old.select_rows(~(is_replaced | is_abandoned | is_refuted))])
+        if len(old)
+        else fitted
+    )
+    rank = np.tril(rows.outage[:, None] == rows.outage, -1).sum(axis=1)
+    restoration = restoration._replace(
+        rows=rows.select_rows(rank < options.outage_row_limit),
+        attempted=np.append(restoration.attempted, np.intersect1d(outages, unsolved)),
+    )
+    margin = findings.margins.margin
+    error = abs(margin[np.searchsorted(fitted.outage, old.outage[is_replaced])] - state.margin[is_replaced])
+    is_unfinished = np.isin(fitted.outage, unsolved).any() or (state.is_binding & (is_abandoned | is_refuted)).any()
+    largest_error_pu = float((-margin).max(initial=0.0))
+    return RestorationStep(restoration, bool(is_unfinished), float(state.price[is_replaced] @ error), largest_error_pu)
+
+
+def abandon_outages(
+    restoration: Restoration, state: MarginState, unsolved: IntegerArray, options: RestorationOptions
+) -> Restoration:
+    """A dispatch that only comes nearer to a power flow has a cost and no benefit."""
+    unaffordable = np.append(restoration.unaffordable, np.intersect1d(state.rows.outage[state.margin < 0], unsolved))
+    is_abandoned = (unsolved[:, None] == unaffordable).sum(axis=1) >= options.unaffordable_pass_limit
+    is_abandoned |= (unsolved[:, None] == restoration.attempted).sum(axis=1) >= options.pass_limit
+    return restoration._replace(
+        abandoned=np.union1d(restoration.abandoned, unsolved[is_abandoned]), unaffordable=unaffordable
+    )
+
+
+def select_measured_outages(state: MarginState, unsolved: IntegerArray, count_limit: int) -> IntegerArray:
+    """Return those whose rows bind, and a sample of ``unsolved``. Neighbouring outages often share their cause."""
+    binding = np.unique(state.rows.outage[state.is_binding])
+    others = np.setdiff1d(unsolved, binding)
+    count = min(len(others), max(count_limit - len(binding), count_limit // 4))
+    return np.union1d(binding, others[np.arange(count) * len(others) // (count or 1)])
+
+
+def fit_margin_rows(master: MasterPoint, findings: ScreeningFindings, required_margin_pu: float) -> OutageRows:
+    margins, terms, model, state = findings.margins, findings.margin_terms, master.formulation, master.state
+    count, variable_count = len(margins.outage), 2 * len(model.load) + 3 * len(model.generator_bus)
+    entries = -terms.coefficient.astype(complex), (np.searchsorted(margins.outage, terms.outage), terms.variable)
+    rows = OutageRows(
+        outage=margins.outage,
+        monitor=encode_voltage_monitors(len(model.terminal_bus), margins.bus, np.zeros(count, np.bool_)),
+        factor=-margins.factor.astype(complex),
+        offset=np.zeros(count, complex),
+        limit=np.full(count, MARGIN_MIRROR_PU - required_margin_pu),
+        limit_slope=np.zeros(count),
+        slot=np.zeros(count, np.int64),
+        is_exact=np.ones(count, np.bool_),
+        correction=sparse.csr_array(entries, (count, variable_count)),
+    )
+    sums = list_margin_values(model, rows)
+    values = sums.compute_values(state.x, state.terminal_power[sums.part_terminal])
+    return replace(rows, offset=MARGIN_MIRROR_PU - margins.margin - values)
