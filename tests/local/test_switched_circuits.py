@@ -92,6 +92,12 @@ def test_export_gives_energised_buses_their_voltage_bases(tmp_path, opening_comm
             ["line.sw,false", "line.tie,true"],
             "data row 2 .*'line.tie'.*node n.2 without supply",
         ),
+        (
+            "New Line.sw bus1=a bus2=n switch=y enabled=no\nNew Line.b bus1=n bus2=b linecode=o\nOpen Line.b 1 2\n"
+            "New Load.b bus1=b kv=12.47 kw=100 conn=delta model=2",
+            ["line.sw,true"],
+            "'line.sw'.*only some phases of load.b",
+        ),
         ("New Line.earth bus1=a bus2=a.0.0.0 switch=y enabled=no", ["line.earth,true"], "'line.earth'.*shorts it"),
         (
             format_section("grounding bank") + "New Generator.e bus1=e kv=4.8 kw=50",
@@ -104,6 +110,13 @@ def test_unsolvable_state_is_refused_by_its_row(tmp_path, commands, rows, messag
     grid = read_grid(tmp_path, commands)
     with pytest.raises(InputError, match=message):
         read_rows(tmp_path, grid, *rows)
+
+
+def test_switching_elsewhere_adds_no_limit_behind_a_conductor_that_the_model_opens(tmp_path):
+    commands = "New Line.b bus1=a bus2=b linecode=o\nOpen Line.b 1 2\nNew Load.b bus1=b kv=12.47 kw=100 model=2\n"
+    grid = read_grid(tmp_path, commands + "New Line.sw bus1=a bus2=n switch=y")
+    forecast = read_rows(tmp_path, grid, "line.sw,false")
+    assert_replay_agrees(tmp_path, grid, solve_grid(grid, forecast, process_count=1), forecast)
 
 
 def test_islanded_feeder_sheds_only_the_load_that_its_switches_connect(tmp_path):

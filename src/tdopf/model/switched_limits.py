@@ -26,6 +26,7 @@ class SwitchedLimits(NamedTuple):
     floating_neutral_index: IndexArray | None
     no_load_pu: ComplexArray
     is_phase: BoolArray
+    is_load_port_on_phase: BoolArray
     floating_ports: FloatingPorts
 
 
@@ -40,7 +41,7 @@ def _label_circuit_sections(circuit: Circuit) -> IndexArray:
 def derive_voltage_limits(
     circuit: Circuit, connections: Connections, load_kva: FloatArray, is_limited_load_port: BoolArray
 ) -> SwitchedLimits:
-    """``is_limited_load_port`` marks those that the import limited, such as back-fed ones without a no-load voltage."""
+    """``is_limited_load_port`` marks those that the import limited. Only its power flow shows the back-fed ones."""
     nodes, lines, loads, ders = circuit.nodes, circuit.lines, circuit.loads, circuit.ders
     network_ports = np.vstack([list_ground_ports(circuit.source.node), np.c_[lines.from_node, lines.to_node]])
 
@@ -55,8 +56,9 @@ def derive_voltage_limits(
     section = _label_circuit_sections(circuit)
     coil_voltage_pu = compute_coil_voltages(connections, section) / nodes.base_kv
     geometry = PhaseGeometry(nodes.bus_index, section, no_load_pu, mode_kv, coil_voltage_pu)
-    is_supplied = geometry.find_supplied_loads(loads, no_load_pu) | is_limited_load_port
+    is_on_phase = geometry.find_supplied_loads(loads, np.zeros_like(no_load_pu))
+    is_supplied = is_on_phase | is_limited_load_port
     floating = FloatingPorts(loads, ders, is_supplied, mode_kv, lambda ports: compute_mode(grounding_ports, ports))
     limits = geometry.select_limits(floating.limited_ports, geometry.find_open_delta_phases(nodes, loads))
     neutral_index = label_floating_neutrals(loads, ders, mode_kv)
-    return SwitchedLimits(limits, neutral_index, no_load_pu, geometry.get_phase_mask(), floating)
+    return SwitchedLimits(limits, neutral_index, no_load_pu, geometry.get_phase_mask(), is_on_phase, floating)

@@ -13,6 +13,7 @@ _OPEN_PHASE = (
     "it leaves node {} without supply, although that node is coupled to energised ones; switch all phases of a "
     "section together, feed it through a tie that has all of them, and close no line that shorts it"
 )
+_OPEN_CONDUCTOR = "it supplies only some phases of {}, because the model opens a conductor before it"
 _NO_VOLTAGE = "it leaves no voltage between the conductors of {}"
 _FLOATING_NEUTRAL = "it leaves {} in wye on a floating neutral, which has no stable voltage; keep the section grounded"
 _REVERSED_PHASES = "it leaves {}, which has balanced=yes, without a positive-sequence voltage"
@@ -37,10 +38,18 @@ def describe_unsupported_items(whole: Feeder, states: SwitchStates) -> dict[byte
         is_low = np.abs(compute_port_phasors(part.port, limits.no_load_pu)) < MIN_DER_VOLTAGE_PU
         is_used = np.append(is_phase, False)[part.port].any(axis=1) if part is loads else True
         found.append((_list_owners(part, is_low & is_used), _NO_VOLTAGE))
-    # The import accepts such a load if it is stable, so only one that the model supplies counts.
     is_own_port = (whole.circuit.loads.port < count_own_items(whole, "nodes")).all(axis=1)
+    touches_phase = np.append(limits.is_phase, False)[loads.port].any(axis=1)
+    open_names = _list_owners(loads, ~is_own_port & ~limits.is_load_port_on_phase)
     found += [
+        (
+            np.setdiff1d(
+                np.intersect1d(open_names, _list_owners(loads, np.asarray(touches_phase))), loads.name[loads.is_open]
+            ),
+            _OPEN_CONDUCTOR,
+        ),
         (_list_owners(ders, limits.floating_ports.is_undetermined_der), _FLOATING_NEUTRAL),
+        # The import accepts such a load if it is stable, so only one that the model supplies counts.
         (_list_owners(loads, limits.floating_ports.is_undetermined_load & is_own_port), _FLOATING_NEUTRAL),
         (ders.name[find_reversed_ders(ders, limits.no_load_pu)], _REVERSED_PHASES),
     ]
