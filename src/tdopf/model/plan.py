@@ -98,6 +98,9 @@ class Horizon:
     shortage: ShortagePolicy | None = None
     required_mwh: FloatArray | None = None  # [interval, battery]: a further floor, for which a battery must charge.
     setpoint_hours: float = inf  # For how long the binding case requires a battery to sustain its setpoint.
+    model_p_max_mw: FloatArray | None = None  # Per generator, without a forecast. None for each interval's own.
+    has_priced_duties: bool = False  # The feeders may exceed their normal limits, so no duty bounds a binding setpoint.
+    has_margins: bool = False  # The advisory intervals allow for the errors of the plan; see ``plan/margins.py``.
 
 
 @dataclass(frozen=True, slots=True)
@@ -115,6 +118,7 @@ class PlanTransfer:
     battery_charge_value_per_mwh: FloatArray
     battery_discharge_cost_per_mwh: FloatArray
     battery_cost_per_mw2h: FloatArray
+    battery_p_max_mw: FloatArray  # It keeps the energy that later intervals cannot do without. Infinite for most.
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,6 +132,7 @@ class Plan:
     feeder_p_mw: FloatArray  # Each feeder's draw.
     price_per_mwh: FloatArray  # Per bus; NaN out of service.
     unserved_mw: FloatArray  # One total per interval, of buses and feeders.
+    imbalance_mva: FloatArray  # One total per interval: the power that no dispatch can absorb or supply.
     cost: float  # In $ over the horizon, of generators, DERs, batteries, reserve and shed load.
     transfer: PlanTransfer
     iteration_count: int

@@ -20,6 +20,7 @@ RANGE_COLUMNS = ("plan_p_min_mw", "plan_p_max_mw")
 BATTERY_COLUMNS = ("plan_charge_cost_per_mwh", "plan_discharge_cost_per_mwh", "plan_cost_per_mw2h")
 # Added to the cost of any other generator.
 RAMP_COLUMNS = ("opportunity_cost_per_mwh", BATTERY_COLUMNS[2])
+DER_COLUMNS = (*BATTERY_COLUMNS, RANGE_COLUMNS[1])  # Of a feeder's battery.
 TERM_COLUMNS = (*RANGE_COLUMNS, RAMP_COLUMNS[0], *BATTERY_COLUMNS)
 
 
@@ -30,7 +31,7 @@ class PlanTerms:
     look_ahead_minutes: float  # 0 if the case was solved without its plan.
     inputs_digest: str  # Of the model and the forecast that the plan is for.
     generator_columns: dict[str, FloatArray]  # Each of TERM_COLUMNS.
-    der_columns: dict[str, PackedArrays]  # Each of BATTERY_COLUMNS, or none.
+    der_columns: dict[str, PackedArrays]  # Each of DER_COLUMNS, or none.
 
     def apply_to_forecast(self, forecast: Forecast) -> Forecast:
         """Narrow the generators' ranges, and add ``der_columns`` for ``replace_der_offers``."""
@@ -66,11 +67,12 @@ def replace_der_offers(conditions: FeederConditions, overrides: FeederOverrides)
     """Return the conditions by which the feeder is dispatched; the same object without a plan."""
     if BATTERY_COLUMNS[0] not in overrides.columns:
         return conditions
-    charge, discharge, quadratic = (overrides.columns[name] for name in BATTERY_COLUMNS)
+    charge, discharge, quadratic, bound_mw = (overrides.columns[name] for name in DER_COLUMNS)
     own_premium = override_values(0.0, conditions.der_discharge_premium_per_mwh)
     return replace(
         conditions,
         der_cost_per_mwh=override_values(conditions.der_cost_per_mwh, charge),
         der_discharge_premium_per_mwh=override_values(own_premium, (discharge - charge).clip(0)),
         der_cost_per_mw2h=override_values(conditions.der_cost_per_mw2h, quadratic),
+        der_p_max_kw=np.fmin(conditions.der_p_max_kw, np.maximum(1e3 * bound_mw, conditions.der_p_min_kw)),
     )

@@ -69,14 +69,24 @@ def apply_ramp_limits(
 def _narrow_to_windows(
     generators: Generators, model: Generators, window_mw: FloatArray
 ) -> tuple[Generators, BoolArray]:
-    """Return ``generators`` within ``window_mw`` [(lowest, highest), generator], and which are below minimum load.
+    """Return ``generators`` within ``window_mw`` [(lowest, highest), generator], and which are below minimum load."""
+    range_mw, is_starting = compute_reachable_range(generators, model.p_max_mw, window_mw)
+    p_min_mw, p_max_mw = override_values(np.array([generators.p_min_mw, generators.p_max_mw]), range_mw)
+    return extend_reactive_ranges(generators, replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)), is_starting
+
+
+def compute_reachable_range(
+    generators: Generators, model_p_max_mw: FloatArray, window_mw: FloatArray
+) -> tuple[FloatArray, BoolArray]:
+    """Return the MW [(lowest, highest), generator] that ``window_mw`` leaves, and which are below minimum load.
 
     The minimum load is the end of the range that is nearer to 0 MW, as for a pump, unless the forecast has lowered it.
+    The binding interval and the plan both take their ramps from this rule.
     """
     can_start = generators.in_service & (window_mw[0] <= window_mw[1])
     if generators.is_scheduled is not None:
         can_start &= ~generators.is_scheduled
-    has_minimum_consumption = can_start & (generators.p_max_mw >= model.p_max_mw)
+    has_minimum_consumption = can_start & (generators.p_max_mw >= model_p_max_mw)
     from_standstill = replace(
         generators,
         p_min_mw=np.where(can_start, generators.p_min_mw.clip(max=0), generators.p_min_mw),
@@ -85,9 +95,7 @@ def _narrow_to_windows(
     reachable_mw = np.clip(window_mw, *compute_active_power_range(from_standstill))
     range_mw = np.clip(window_mw, *compute_active_power_range(generators))
     is_starting = (reachable_mw[1] < range_mw[1]) | (reachable_mw[0] > range_mw[0])
-    range_mw = np.where(is_starting, np.clip(range_mw, *reachable_mw), range_mw)
-    p_min_mw, p_max_mw = override_values(np.array([generators.p_min_mw, generators.p_max_mw]), range_mw)
-    return extend_reactive_ranges(generators, replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)), is_starting
+    return np.where(is_starting, np.clip(range_mw, *reachable_mw), range_mw), is_starting
 
 
 def _move_to_unit_ranges(ramped: Generators, generators: Generators, model: Generators) -> tuple[Generators, BoolArray]:

@@ -95,7 +95,8 @@ def test_plan_is_published_verified_and_replayed(cluster, client, grid, tmp_path
     assert warm.info.counters["attempt"] - cold.info.counters["attempt"] == 3 and warm.summary.warm_started
     assert client.read_initial_state(grid, cold.case.case_id) == replayed.read_file("initial_state.parquet")
     plan = warm.read_table("plan")
-    assert plan.p_mw[plan.element == "gen.2"].tolist() == pytest.approx([50, 60, 80], abs=0.01)
+    # Each advisory ramp keeps its margin of 0.01 MW and 0.1%.
+    assert plan.p_mw[plan.element == "gen.2"].tolist() == pytest.approx([50, 59.98, 79.95], abs=0.01)
     assert {"storage.battery", "feeder"} == set(plan.element[plan.feeder == "radial"])
     assert warm.list_rows("plan_totals").description.startswith("Advisory")
     assert read_metric(cluster, "latest_look_ahead_seconds", grid) == 1500

@@ -33,11 +33,11 @@ def test_generator_leaves_service_from_any_output():
     np.testing.assert_allclose(solve_plan(horizon).generator_p_mw[:, 1], [100, 0], atol=0.01)
 
 
-def test_generator_ramps_toward_a_maximum_that_it_cannot_reach():
+def test_maximum_takes_precedence_over_the_ramp_limit():
     horizon = create_one_bus_horizon([100] * 3, [20, 10], [np.inf, 40.0])
     horizon = update_interval(horizon, 0, "generators", 1, p_min_mw=80, p_max_mw=100)
     horizon = update_interval(horizon, 2, "generators", 1, p_max_mw=30)
-    np.testing.assert_allclose(solve_plan(horizon).generator_p_mw[:, 1], [80, 70, 30], atol=0.05)
+    np.testing.assert_allclose(solve_plan(horizon).generator_p_mw[:, 1], [100, 100, 30], atol=0.05)
 
 
 @pytest.mark.parametrize("variant", ["unit_maximum", "unit_minimum", "units_with_polygons"])

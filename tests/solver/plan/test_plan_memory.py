@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tdopf.model.transmission import Interfaces, Reserves
+from tdopf.solver.plan.joined_network import join_networks
 from tdopf.solver.plan.solve import solve_plan
 from tests.support.horizons import create_horizon
 from tests.support.transmission_networks import create_network
@@ -35,3 +36,9 @@ def test_memory_of_many_groups_is_linear_in_the_intervals(kind):
     network = replace(create_network(), **{kind: groups[kind]})
     measure_peak_bytes(network, 2)  # It loads the kernels.
     assert measure_peak_bytes(network, 96) < 4.4 * measure_peak_bytes(network, 24)
+
+
+def test_limits_of_voltage_changes_add_no_array_of_buses_by_buses():
+    network = create_network()
+    limited = replace(network, buses=replace(network.buses, own_voltage_limits_pu=np.ones((2, 12))))
+    assert join_networks([limited, network]).buses.own_voltage_limits_pu is None

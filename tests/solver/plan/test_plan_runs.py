@@ -10,7 +10,7 @@ from tdopf.model.security import SecurityPolicy
 from tdopf.model.transmission import CostCurves
 from tdopf.solver.interface import SolveError
 from tdopf.solver.master.barrier_update import relax_final_barrier
-from tdopf.solver.plan import chain_elimination
+from tdopf.solver.plan import chain_elimination, solve
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.solve import PLAN_OPTIONS, solve_plan
 from tdopf.solver.transmission.newton import NewtonSystem
@@ -85,12 +85,19 @@ def test_warm_start_of_another_network_is_rejected():
     assert [stage.rpartition(":")[0] for stage in plan.solve_path] == ["plan_warm:rejected", "plan_cold:converged"]
 
 
-def test_later_surplus_is_a_failure_within_the_budget():
+def test_later_surplus_is_priced():
     horizon = update_interval(create_one_bus_horizon([100] * 2, [20]), 1, "generators", 0, p_min_mw=150)
-    failure = solve_plan(horizon, iteration_budget=30)
+    plan = solve_plan(horizon)
+    np.testing.assert_allclose(plan.imbalance_mva, [0, 50], atol=0.01)
+    assert solve_plan(horizon, plan.warm_start).solve_path[0].startswith("plan_warm:converged")
+
+
+def test_plan_that_does_not_converge_is_a_failure_within_its_budgets(monkeypatch):
+    monkeypatch.setattr(solve, "_ELASTIC_ITERATION_BUDGET", 2)
+    failure = solve_plan(create_horizon(create_network()), iteration_budget=3)
     assert isinstance(failure, PlanFailure)
     assert failure.reason.startswith("did not converge")
-    assert failure.iteration_count <= 30
+    assert failure.iteration_count <= 5
 
 
 def test_observer_can_abandon_a_plan():

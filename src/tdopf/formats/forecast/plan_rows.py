@@ -14,7 +14,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import DER_SECTION, GridIndex
 from tdopf.model.errors import InputError
 from tdopf.model.packed_arrays import pack_slices
-from tdopf.model.plan_terms import BATTERY_COLUMNS, TERM_COLUMNS, PlanTerms
+from tdopf.model.plan_terms import BATTERY_COLUMNS, DER_COLUMNS, TERM_COLUMNS, PlanTerms
 
 _PLAN_ELEMENT = "plan"
 PLAN_COLUMNS = (
@@ -108,7 +108,7 @@ def resolve_plan_rows(rows: pa.Table, index: GridIndex, source: str) -> PlanTerm
         return np.append(values, np.nan)[own_row[targets]]
 
     generators, ders = index.list_generator_targets(), index.list_targets(DER_SECTION)
-    der_columns = {name: gather_cells(name, ders) for name in BATTERY_COLUMNS}
+    der_columns = {name: gather_cells(name, ders) for name in DER_COLUMNS}
     offsets = np.cumulative_sum(np.diff(index.sections)[:, DER_SECTION], include_initial=True)
     has_batteries = not np.isnan(der_columns[BATTERY_COLUMNS[0]]).all()
     return PlanTerms(

@@ -1,19 +1,27 @@
-"""Decides whether the binding solve with a plan's terms stands, and otherwise which terms the next one takes."""
+"""Decides whether the binding solve with a plan's terms stands, and otherwise which terms the next one takes.
+
+No plan may cost the binding interval its result, load or emergency limits, or set a price beyond the cap of its offers.
+A priced limit may be traded for a later one, and ``describe_kept_harm`` then says so.
+"""
 
 from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
-from tdopf.model.plan import Horizon, Plan
+from tdopf.model.plan import PlanTransfer
 from tdopf.model.plan_terms import RANGE_COLUMNS
 from tdopf.results.lifecycle import Case
-from tdopf.results.look_ahead.planner import AppliedPlan
+from tdopf.results.look_ahead.planner import AppliedPlan, Harm
+from tdopf.results.look_ahead.withholding import measure_withholding, sum_shed_load
 from tdopf.results.solved_case import SolvedCase
-from tdopf.solver.interface import InfeasibleError, MasterResult, SolveError
+from tdopf.solver.interface import InfeasibleError, SolveError
+from tdopf.solver.plan.transfer import compute_largest_cost, remove_ranges
 
-_POWER_TOLERANCE_MW = 1e-2
-_WITHHOLDING_PRICE_FRACTION = 0.4  # Of the price of lost load. A plan's opportunity costs start at up to half of it.
+_SHED_TOLERANCE_MW, _RELATIVE_TOLERANCE = 1e-3, 1e-3
+# Of the largest opportunity cost. A unit that is withheld at less can avoid only a tenth of its output in shed load.
+_SUSPECTED_PRICE_FRACTION = 0.2
+_RANGE_WARNING = "the look-ahead plan's ranges are not applied: with them, "
+_COST_WARNING = "the look-ahead plan's ranges and opportunity costs are not applied: with them, "
 
 
 def revise_terms(applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveError) -> AppliedPlan | None:
@@ -21,35 +29,70 @@ def revise_terms(applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveEr
 
     After a final error, the case is solved without its plan. Offers alone cannot make a case infeasible.
     """
-    if applied.warnings:
-        return None
-    horizon, plan, zeros = applied.horizon, applied.plan, np.zeros(len(applied.horizon.ramp_mw_per_hour))
-    transfer = replace(plan.transfer, generator_p_min_mw=zeros - np.inf, generator_p_max_mw=zeros + np.inf)
-    if isinstance(outcome, SolvedCase) and _may_shed_for_plan(case, outcome.master, horizon, plan):
-        transfer = replace(transfer, generator_cost_per_mwh=zeros, generator_cost_per_mw2h=zeros)
-        warning = "generator ranges and ramp costs are not applied: with them, load was shed"
-    elif isinstance(outcome, InfeasibleError) and not np.isnan(_get_ranges(case)).all():
-        warning = "generator ranges are not applied: with them, the binding interval was infeasible"
-    else:
-        return None
-    return replace(applied, plan=replace(plan, transfer=transfer), warnings=(f"the look-ahead plan's {warning}",))
-
-
-def _may_shed_for_plan(case: Case, master: MasterResult, horizon: Horizon, plan: Plan) -> bool:
-    """Return whether buses shed load while the plan withholds generation, or more than planned while a range binds."""
-    solution, transfer = master.unpriced_solution, plan.transfer
-    if not horizon.shortage or solution.shed_mva is None:
-        return False
-    p_mw, shed_mw = solution.generator_p_mw, solution.shed_mva.real.sum()
-    ramp_cost = transfer.generator_cost_per_mwh + 2 * transfer.generator_cost_per_mw2h * p_mw
-    is_withheld = ramp_cost > _WITHHOLDING_PRICE_FRACTION * horizon.shortage.lost_load_price_per_mwh
-    is_withheld &= p_mw < horizon.networks[0].generators.p_max_mw - _POWER_TOLERANCE_MW
-    has_active_range = (abs(p_mw - _get_ranges(case)) < _POWER_TOLERANCE_MW).any()
-    accepted_mw = 0.0 if is_withheld.any() else plan.unserved_mw[0] if has_active_range else np.inf
-    return bool(shed_mw > accepted_mw + _POWER_TOLERANCE_MW)
-
-
-def _get_ranges(case: Case) -> FloatArray:
-    """Return the MW [(lowest, highest), generator] that the plan sets, with NaN elsewhere."""
     assert case.plan_terms is not None
-    return np.array([case.plan_terms.generator_columns[name] for name in RANGE_COLUMNS])
+    if applied.is_final:
+        return None
+    if isinstance(outcome, SolveError):
+        has_ranges = any(np.isfinite(case.plan_terms.generator_columns[name]).any() for name in RANGE_COLUMNS)
+        has_ranges |= bool(np.isfinite(applied.plan.transfer.battery_p_max_mw).any())
+        is_cured = has_ranges and isinstance(outcome, InfeasibleError)
+        return _drop_ranges(applied, "the binding interval was infeasible") if is_cured else None
+
+    harm, solution, largest_cost = (
+        _measure_harm(outcome),
+        outcome.master.unpriced_solution,
+        compute_largest_cost(applied.horizon),
+    )
+    if applied.suspected:
+        previous, previous_harm = applied.suspected
+        return None if _is_worse(previous_harm, harm) else replace(previous, is_final=True)
+    withholding = measure_withholding(
+        case.plan_terms, case.forecast.transmission.generators, solution, outcome.feeder_results
+    )
+    by_offer, by_range = (each.max(initial=0.0) for each in withholding)
+    is_harmed, suspected_price = _is_worse(harm, Harm(0.0, 0.0)), _SUSPECTED_PRICE_FRACTION * largest_cost
+    reason = "load was shed" if harm.shed_mw > _SHED_TOLERANCE_MW else "an emergency limit was exceeded"
+    if is_harmed and by_range > suspected_price:
+        return _drop_ranges(applied, reason)
+    if by_range > largest_cost:
+        return _drop_ranges(applied, "a price exceeded the cap of the opportunity costs")
+    if is_harmed and by_offer > suspected_price:
+        plan = replace(applied.plan, transfer=_remove_costs(applied))
+        return replace(applied, plan=plan, warnings=(_COST_WARNING + reason,), suspected=(applied, harm))
+    return None
+
+
+def _drop_ranges(applied: AppliedPlan, reason: str) -> AppliedPlan:
+    plan = replace(applied.plan, transfer=remove_ranges(applied.horizon, applied.plan))
+    return replace(applied, plan=plan, warnings=(_RANGE_WARNING + reason,))
+
+
+def _remove_costs(applied: AppliedPlan) -> PlanTransfer:
+    """Batteries keep the value of their final energy."""
+    batteries, zeros = applied.horizon.batteries, np.zeros(len(applied.horizon.ramp_mw_per_hour))
+    return replace(
+        remove_ranges(applied.horizon, applied.plan),
+        generator_cost_per_mwh=zeros,
+        generator_cost_per_mw2h=zeros,
+        battery_charge_value_per_mwh=np.minimum(batteries.charge_value_per_mwh[0], batteries.discharge_cost_per_mwh[0]),
+        battery_discharge_cost_per_mwh=batteries.discharge_cost_per_mwh[0],
+        battery_cost_per_mw2h=batteries.cost_per_mw2h[0],
+    )
+
+
+def _measure_harm(solved: SolvedCase) -> Harm:
+    excesses = [rows for each in solved.feeder_results if (rows := each.check.excesses)]
+    depths = [
+        abs(rows["value"] / rows["emergency_bound"] - 1).max(initial=0.0, where=rows["exceeds_emergency"])
+        for rows in excesses
+    ]
+    return Harm(sum_shed_load(solved.master.unpriced_solution, solved.feeder_results), float(sum(depths)))
+
+
+def _is_worse(harm: Harm, other: Harm) -> bool:
+    """Emergency limits take precedence over load."""
+    if abs(change := harm.emergency_excess - other.emergency_excess) > _RELATIVE_TOLERANCE * (
+        1 + other.emergency_excess
+    ):
+        return change > 0
+    return harm.shed_mw > (1 + _RELATIVE_TOLERANCE) * other.shed_mw + _SHED_TOLERANCE_MW

@@ -5,14 +5,15 @@ from dataclasses import dataclass, fields
 
 import numpy as np
 
+from tdopf.model.advisory import add_energy_value, get_final_values, list_offsets, list_stated_offers
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, IntegerArray
-from tdopf.model.batteries import OFFER_COLUMNS, get_stored_energy, split_costs_at_zero
-from tdopf.model.forecast import Forecast, override_values
+from tdopf.model.batteries import get_stored_energy
+from tdopf.model.forecast import Forecast
 from tdopf.model.grid import GridHeader
 from tdopf.model.plan import Batteries, DerGroups, FeederCalibration, FeederTotals, Horizon
-from tdopf.model.result_tables import DERS
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
-from tdopf.results.look_ahead.reduction import BATTERY_GROUP, ReducedFeeder, add_energy_value
+from tdopf.results.look_ahead.reduction import BATTERY_GROUP, ReducedFeeder
+from tdopf.results.look_ahead.withholding import read_der_column
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import MasterResult
 
@@ -34,12 +35,6 @@ class ExactFeeders:
     der_price_per_mwh: FloatArray
 
 
-def list_offsets(forecast: Forecast) -> FloatArray:
-    """Return the minutes at which each interval starts, and at which the last one ends."""
-    offsets = [0.0, *(interval.offset_minutes for interval in forecast.advisory)]
-    return np.array([*offsets, 2 * offsets[-1] - offsets[-2]])
-
-
 def record_exact_feeders(
     header: GridHeader,
     model_digest: str,
@@ -50,8 +45,7 @@ def record_exact_feeders(
     solution, bus_index = master.solution, find_bus_indices(header.transmission.buses, header.feeder_bus_numbers)
 
     def join_der_column(name: str) -> FloatArray:
-        position = list(DERS.schema).index(name)
-        return np.frombuffer(b"".join(result.rows[DERS.name][position] for result in results), "<f8").copy()
+        return np.concatenate([read_der_column(result, name) for result in results])
 
     totals = [result.check.totals for result in results]
     shed_mva = np.array([complex(each.shed_mw, each.shed_mvar) if each else 0j for each in totals])
@@ -103,6 +97,9 @@ def build_horizon(
         calibration=_calibrate_feeders(reduced, groups, batteries, exact) if exact else None,
         shortage=settings.shortage,
         setpoint_hours=forecast.feeders.interval_hours,
+        model_p_max_mw=header.transmission.generators.p_max_mw,
+        has_priced_duties=settings.emergency_limits is not None,
+        has_margins=True,
     )
 
 
@@ -129,10 +126,8 @@ def _list_generator_batteries(header: GridHeader, networks: Sequence[Transmissio
     def stack_field(name: str) -> FloatArray:
         return np.array([getattr(each, name) for each in intervals])
 
-    final_value = override_values(header.transmission.generators.cost_polynomial[rows, 1], intervals[-1].cost_per_mwh)
-    offers = np.array(list(map(stack_field, OFFER_COLUMNS)))
-    slopes = np.stack([split_costs_at_zero(each, rows.astype(np.int64))[0] for each in generators], axis=1)
-    offers = np.where(np.isnan(offers).all(axis=0), slopes, offers)
+    final_value = get_final_values(header, networks[-1])
+    offers = np.stack(list(map(list_stated_offers, networks)), axis=1)
     efficiencies = first.charge_efficiency, first.discharge_efficiency
     return {
         "stored_mwh": get_stored_energy(first) / 1e3,

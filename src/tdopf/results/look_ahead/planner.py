@@ -6,21 +6,30 @@ Every function blocks, and none reads a clock. ``policy.py`` decides when they r
 import hashlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import pyarrow as pa
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
 from tdopf.formats.forecast.plan_rows import build_plan_rows
+from tdopf.model.advisory import list_offsets
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
 from tdopf.model.plan import Horizon, Plan, PlanFailure
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
-from tdopf.results.look_ahead.horizon import ExactFeeders, build_horizon, list_offsets
+from tdopf.results.look_ahead.horizon import ExactFeeders, build_horizon
 from tdopf.results.look_ahead.reduction import ReducedFeeder
-from tdopf.results.look_ahead.tables import build_term_rows, encode_plan, list_der_batteries
+from tdopf.results.look_ahead.tables import build_term_rows, describe_imbalance, encode_plan, list_der_batteries
 from tdopf.results.screening import ScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.solver.plan.solve import solve_plan
+
+
+class Harm(NamedTuple):
+    """The part of a binding solution that no plan may increase."""
+
+    shed_mw: float
+    emergency_excess: float  # The sum of each feeder's largest relative excess of an emergency limit.
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,7 +39,9 @@ class AppliedPlan:
     horizon: Horizon
     plan: Plan
     reduced: Sequence[ReducedFeeder]
-    warnings: tuple[str, ...] = ()  # One for each kind of term that was dropped.
+    warnings: tuple[str, ...] = ()  # About the terms that were dropped.
+    suspected: "tuple[AppliedPlan, Harm] | None" = None  # Further terms, which stand unless these do less harm.
+    is_final: bool = False
 
 
 def compute_inputs_digest(identity: CaseIdentity) -> str:
@@ -59,11 +70,11 @@ class Planner:
         return plan.refit_rows(self._create_screenings(pool)) if plan.refit_rows else plan.warm_start
 
     def create_planned_case(self, applied: AppliedPlan) -> Case:
-        header, offsets = self.case.header, list_offsets(self.forecast)
+        header, offsets = self.case.header, list_offsets(self.case.forecast)
         horizon, plan, batteries = applied.horizon, applied.plan, list_der_batteries(header, applied.reduced)
         rows = build_term_rows(horizon, plan, batteries, float(offsets[-1]), compute_inputs_digest(self.case.identity))
         return replace(
-            self._create_case(rows, applied.warnings),
+            self._create_case(rows, (*applied.warnings, *describe_imbalance(plan, offsets))),
             advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
             plan_path=tuple(f"plan_{stage.removeprefix('plan_')}" for stage in plan.solve_path),
         )

@@ -5,14 +5,17 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from tdopf.model.advisory import add_energy_value
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
-from tdopf.model.batteries import OFFER_COLUMNS, complete_offers
+from tdopf.model.batteries import OFFER_COLUMNS
 from tdopf.model.circuit import DerKind, Ders
-from tdopf.model.conditions import get_device_ranges
-from tdopf.model.der_bounds import find_energy_limited
+from tdopf.model.conditions import compute_device_bounds
+from tdopf.model.der_bounds import advance_stored_energy, find_energy_limited
 from tdopf.model.forecast import FeederOverrides, apply_overrides, override_values
 from tdopf.model.grid import Feeder, FeederConditions, GridSettings
+from tdopf.model.plan import Batteries
 from tdopf.model.secondary_costs import compute_der_sizes
+from tdopf.results.look_ahead.duties import assign_duties
 from tdopf.solver.feeder.duty import DutyFinder
 from tdopf.solver.feeder.model.formulation import Formulation
 
@@ -20,6 +23,8 @@ BATTERY_GROUP = -1
 _MAX_GROUP_COUNT = 8  # Per feeder. Each group is a variable of the plan in every interval.
 # A battery that is this far below its capacity has no energy limit for _INSTANT_HOURS.
 _FULL_FRACTION, _INSTANT_HOURS = 1 - 1e-6, 1e-12
+_SAMPLED_POWERS_PU = (0.02, 0.1, 0.2, 0.4, 0.7, 1.0)  # Of an inverter with an efficiency curve.
+_DEVICE_FIELDS = ("device_setting", "device_setting_min", "device_setting_max")
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,14 +62,6 @@ def reduce_feeder(
     ]
     intervals[0] = replace(intervals[0], load_kw=binding.load_kw, load_kvar=binding.load_kvar)  # As measured.
     in_service, is_battery = np.array([each.in_service for each in intervals]), find_energy_limited(ders)
-    if is_battery.any():
-        finder, indices = DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu), np.flatnonzero(in_service)
-        movable = [
-            (models[index][1], _move_devices(models[index][0], intervals[index], binding, is_binding=index == 0))
-            for index in indices.tolist()
-        ]
-        for index, lowest_kw in zip(indices.tolist(), finder.find_lowest_outputs(movable), strict=True):
-            intervals[index] = replace(intervals[index], der_p_min_kw=lowest_kw)
 
     def stack_field(name: str, factor: float | FloatArray = 1.0) -> FloatArray:
         values: FloatArray = np.array([getattr(each, name) for each in intervals]) * factor
@@ -81,6 +78,22 @@ def reduce_feeder(
     q_kvar = np.clip([stack_field("der_q_min_kvar"), stack_field("der_q_max_kvar")], -rating_kva, rating_kva)
     der_group = np.full(len(is_battery), BATTERY_GROUP, np.int64)
     der_group[~is_battery], groups = _group_ders({name: values[:, ~is_battery] for name, values in columns.items()})
+    batteries = {
+        name: values[..., is_battery]
+        for name, values in _list_battery_columns(feeder, binding, interval_overrides, columns).items()
+    }
+    if is_battery.any():
+        movable = [replace(intervals[0], **{name: getattr(binding, name) for name in _DEVICE_FIELDS})]
+        for (switched, _), conditions, each in zip(models[1:], intervals[1:], overrides.advisory, strict=True):
+            movable.append(_move_devices(switched, conditions, each, binding, settings))
+        indices = np.flatnonzero(is_battery)
+        batteries["p_min_mw"] = assign_duties(
+            DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu),
+            [(formulation, each) for (_, formulation), each in zip(models, movable, strict=True)],
+            is_battery,
+            Batteries(indices, indices, **batteries),
+            np.array([each.interval_hours for each in interval_overrides]),
+        )
     regulators = slice(len(feeder.circuit.regulators))
     return ReducedFeeder(
         has_regulator=bool((binding.device_setting_min < binding.device_setting_max)[regulators].any()),
@@ -92,10 +105,7 @@ def reduce_feeder(
         der_p_max_mw=columns["p_max_mw"][0],
         groups=groups,
         battery_names=tuple(name.decode() for name in ders.name[is_battery].tolist()),
-        batteries={
-            name: values[..., is_battery]
-            for name, values in _list_battery_columns(feeder, binding, interval_overrides, columns).items()
-        },
+        batteries=batteries,
     )
 
 
@@ -106,15 +116,18 @@ def _remove_energy_limits(ders: Ders, overrides: FeederOverrides) -> FeederOverr
 
 
 def _move_devices(
-    feeder: Feeder, conditions: FeederConditions, binding: FeederConditions, *, is_binding: bool
+    feeder: Feeder,
+    conditions: FeederConditions,
+    overrides: FeederOverrides,
+    binding: FeederConditions,
+    settings: GridSettings,
 ) -> FeederConditions:
-    """Start each device at its present setting. Later, one that is optimized may have reached any position."""
-    lowest, highest = binding.device_setting_min, binding.device_setting_max
-    if not is_binding:
-        lowest, highest = np.where(lowest < highest, get_device_ranges(feeder.circuit).T[:2], lowest)
-    return replace(
-        conditions, device_setting=binding.device_setting, device_setting_min=lowest, device_setting_max=highest
-    )
+    """Give each device one interval's moves from its present setting, since no case moves it for a later need."""
+    setting = override_values(binding.device_setting, overrides.columns.get("setting"))
+    is_optimized = binding.device_setting_min < binding.device_setting_max
+    is_optimized &= override_values(0, overrides.columns.get("hold")) == 0
+    lowest, highest = compute_device_bounds(feeder.circuit, setting, is_optimized, settings)
+    return replace(conditions, device_setting=setting, device_setting_min=lowest, device_setting_max=highest)
 
 
 def _group_ders(columns: dict[str, FloatArray]) -> tuple[IntegerArray, dict[str, FloatArray]]:
@@ -134,19 +147,21 @@ def _group_ders(columns: dict[str, FloatArray]) -> tuple[IntegerArray, dict[str,
     return group, {name: values @ membership for name, values in zip(columns, totals, strict=True)}
 
 
-def add_energy_value(
-    stated_offers: Sequence[FloatArray],
-    final_value: FloatArray,
-    charge_efficiency: FloatArray,
-    discharge_efficiency: FloatArray,
-) -> dict[str, FloatArray]:
-    """Return the offers of ``Batteries``. ``stated_offers`` has those for charging and discharging, or NaN."""
-    charge, discharge = complete_offers(np.zeros(1), *stated_offers)
-    discharge = discharge + final_value / discharge_efficiency
-    return {
-        "charge_value_per_mwh": np.minimum(charge + final_value * charge_efficiency, discharge),
-        "discharge_cost_per_mwh": discharge,
-    }
+def _compute_efficiencies(ders: Ders) -> FloatArray:
+    """Return [(charging, discharging), DER]: the lowest at any power, by the rule that carries the stored energy."""
+    is_storage = ders.kind == DerKind.STORAGE
+    efficiencies = np.where(is_storage, [ders.charge_efficiency, ders.discharge_efficiency], 1.0)
+    if not (has_curve := is_storage & (ders.rules.curve_index >= 0)).any():
+        return efficiencies
+    zeros, rating_kva = np.zeros(len(has_curve)), np.where(has_curve, ders.rating_kva, 1.0)
+    rules, stored_kwh = replace(ders.rules, idle_kw=zeros), 10 * rating_kva
+    unlimited = replace(ders, reserve_kwh=zeros, capacity_kwh=2 * stored_kwh, rules=rules)
+    for p_kw in np.outer(_SAMPLED_POWERS_PU, rating_kva):
+        gained_kwh, lost_kwh = (
+            abs(advance_stored_energy(unlimited, stored_kwh, each, zeros + 1) - stored_kwh) for each in (-p_kw, p_kw)
+        )
+        efficiencies = np.where(has_curve, np.minimum(efficiencies, [gained_kwh / p_kw, p_kw / lost_kwh]), efficiencies)
+    return efficiencies
 
 
 def _list_battery_columns(
@@ -162,11 +177,12 @@ def _list_battery_columns(
     efficiencies = np.where(is_storage, [ders.charge_efficiency, ders.discharge_efficiency], 1.0)
     final_value = override_values(feeder.conditions.der_cost_per_mwh, intervals[-1].columns.get("cost_per_mwh"))
     offers = add_energy_value(list(map(stack_column, OFFER_COLUMNS)), final_value, *efficiencies)
+    lowest_efficiencies = _compute_efficiencies(ders)
     return {
         "stored_mwh": binding.der_stored_kwh / 1e3,
-        "charge_efficiency": efficiencies[0],
-        "discharge_efficiency": efficiencies[1],
-        "idle_mw": np.where(is_storage, ders.rules.idle_kw, 0.0) / 1e3,
+        "charge_efficiency": lowest_efficiencies[0],
+        "discharge_efficiency": lowest_efficiencies[1],
+        "idle_mw": np.where(is_storage, ders.rules.idle_kw, 0.0) / efficiencies[1] / 1e3,
         "floor_mwh": np.where(is_storage, np.fmax(ders.reserve_kwh, stack_column("min_stored_kwh")), 0.0) / 1e3,
         "capacity_mwh": np.broadcast_to(np.where(is_storage, ders.capacity_kwh, binding.der_stored_kwh), shape) / 1e3,
         "p_min_mw": columns["p_min_mw"],

@@ -49,6 +49,8 @@ def build_term_rows(
     ):
         columns[name][:generator_count] = np.where(cost == 0, np.nan, cost)
     rows = np.append(generator_count + np.arange(len(batteries)), battery_generator[len(batteries) :])
+    bound_mw = np.where(np.isfinite(transfer.battery_p_max_mw), transfer.battery_p_max_mw, np.nan)
+    columns[RANGE_COLUMNS[1]][rows] = np.fmin(columns[RANGE_COLUMNS[1]][rows], bound_mw)
     linear, quadratic = (np.nan_to_num(columns[name][rows]) for name in RAMP_COLUMNS)
     columns[RAMP_COLUMNS[0]][rows] = np.nan
     offers = (
@@ -60,6 +62,15 @@ def build_term_rows(
         columns[name][rows] = offer
     names = [(None, f"gen.{row + 1}") for row in range(generator_count)]
     return build_plan_rows(look_ahead_minutes, inputs_digest, [*names, *batteries], columns)
+
+
+def describe_imbalance(plan: Plan, offsets: FloatArray) -> list[str]:
+    """Return a warning about the first advisory interval that no dispatch of ``plan`` can balance."""
+    return [
+        f"the look-ahead plan cannot balance the interval at offset_minutes {offsets[index]:g}, by "
+        f"{plan.imbalance_mva[index]:.4g} MVA: it probably has more generation or reactive power than it can absorb"
+        for index in 1 + np.flatnonzero(plan.imbalance_mva[1:])[:1]
+    ]
 
 
 def encode_plan(

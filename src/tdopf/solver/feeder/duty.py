@@ -67,10 +67,7 @@ class DutyFinder:
         self._iterate: FloatArray | None = None
 
     def find_lowest_outputs(self, intervals: Sequence[tuple[Formulation, FeederConditions]]) -> list[FloatArray]:
-        """Return each DER's lowest kW per interval: its own bound, unless it is a battery with a higher duty.
-
-        The range of each device in an interval must contain that in the preceding one.
-        """
+        """Return each DER's lowest kW per interval: its own bound, unless it is a battery with a higher duty."""
         outputs_kw = []
         for (formulation, _), members in groupby(intervals, lambda each: (each[0], _list_limits(each[1]))):
             group = [conditions for _, conditions in members]

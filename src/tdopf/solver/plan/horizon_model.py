@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.batteries import Segments, replace_segments, split_costs_at_zero
 from tdopf.model.control_costs import ControlCosts
 from tdopf.model.plan import Batteries, Horizon
@@ -18,10 +18,12 @@ from tdopf.model.transmission import Generators, TransmissionNetwork
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.chains import Chain
 from tdopf.solver.plan.coupling import IntervalCoupling
+from tdopf.solver.plan.imbalances import add_imbalances
 from tdopf.solver.plan.joined_network import append_generators, join_networks
-from tdopf.solver.plan.ramps import build_ramp_rows, narrow_ranges, resolve_ramps
+from tdopf.solver.plan.margins import compute_energy_margin
+from tdopf.solver.plan.ramps import build_ramp_rows, resolve_ramps
 from tdopf.solver.plan.reduced_feeders import ReducedFeeders
-from tdopf.solver.plan.storage import build_storage_chain, compute_rated_power, resolve_energy_limits
+from tdopf.solver.plan.storage import build_storage_chain, compute_floors, compute_rated_power, resolve_energy_limits
 from tdopf.solver.plan.windows import add_windows
 from tdopf.solver.transmission.constraints.catalog import Constraints
 from tdopf.solver.transmission.problem import MasterProblem
@@ -29,19 +31,28 @@ from tdopf.solver.transmission.problem import MasterProblem
 # The marginal cost of moving a feeder's Q from its last value by its whole range. It stands for the feeder's limits.
 _REACTIVE_PRICE_PER_MVARH = 10.0
 _SMALLEST_SIZE_MVA = 1e-4
-_ROUTE_MARGIN_FRACTION = 0.25  # Of one step's ramp.
 
 
 class HorizonModel:
     """``route_pu`` [interval, row of an island] has the first intervals of a crossing; see ``crossing.py``.
 
     No ramp between those is larger than the binding interval's, and the advisory ones stay near it, unless it is NaN.
+    If ``is_elastic``, the balances and the interfaces are priced limits, so that the horizon is feasible.
+    An interval that ``is_lost`` will have no result, so its surplus costs little, and its batteries are idle.
     """
 
-    def __init__(self, horizon: Horizon, *, route_pu: FloatArray | None = None) -> None:
+    def __init__(
+        self,
+        horizon: Horizon,
+        *,
+        route_pu: FloatArray | None = None,
+        is_elastic: bool = False,
+        is_lost: BoolArray | None = None,
+    ) -> None:
         self.horizon, self.feeders = horizon, ReducedFeeders(horizon)
-        self._route_pu = route_pu
+        self._route_pu, self.is_elastic = route_pu, is_elastic
         self.interval_count, self.base_mva = len(horizon.networks), horizon.networks[0].base_mva
+        self.is_lost = np.zeros(self.interval_count, np.bool_) if is_lost is None else is_lost
         # A later shortage is the best reason to prepare, so a plan sheds load even if no result may.
         self.shortage = horizon.shortage or ShortagePolicy()
         batteries, groups = horizon.batteries, horizon.der_groups
@@ -60,16 +71,10 @@ class HorizonModel:
         self.generator_count = self.own_count + len(self.added_feeder)
 
         tables = [self._replace_battery_ranges(index) for index in range(self.interval_count)]
-        ramp_hours = horizon.duration_hours.copy()
-        if route_pu is not None:
-            ramp_hours[: len(route_pu) - 1] = ramp_hours[: len(route_pu) - 1].clip(max=ramp_hours[0])
-            margin_mw = _ROUTE_MARGIN_FRACTION * horizon.duration_hours[0] * horizon.ramp_mw_per_hour
-            for index, center_mw in enumerate(self.base_mva * route_pu[1:, : self.own_count], 1):
-                tables[index] = narrow_ranges(tables[index], center_mw, margin_mw)
-        tables, self.reach_mw = resolve_ramps(tables, horizon.ramp_mw_per_hour, ramp_hours)
-        self.batteries = resolve_energy_limits(
-            self._limit_batteries(tables), horizon.duration_hours, horizon.required_mwh
-        )
+        route_mw = None if route_pu is None else self.base_mva * route_pu[:, : self.own_count]
+        # The MW [(down, up), interval - 1, generator] of the ramps.
+        tables, self.reach_mw = resolve_ramps(horizon, tables, route_mw)
+        self.batteries = self._resolve_batteries(self._limit_batteries(tables))
         self.islands = [self._build_island(index, table) for index, table in enumerate(tables)]
 
     @property
@@ -79,11 +84,13 @@ class HorizonModel:
         return self.generator_count + (2 * len(lines.from_index) if lines else 0)
 
     def replace_horizon(self, horizon: Horizon) -> "HorizonModel":
-        return HorizonModel(horizon, route_pu=self._route_pu)
+        return HorizonModel(horizon, route_pu=self._route_pu, is_elastic=self.is_elastic, is_lost=self.is_lost)
 
     def build_problem(self, options: SolverOptions) -> MasterProblem:
         problem, durations = MasterProblem(join_networks(self.islands), options), self.horizon.duration_hours
         problem = add_windows(problem, np.vstack(list(map(self.feeders.compute_windows, range(self.interval_count)))))
+        if self.is_elastic:
+            problem = add_imbalances(problem, self.shortage.lost_load_price_per_mwh, self.is_lost)
         if not (chains := [chain for chain in self._build_chains() if len(chain.members)]):
             return problem
         coupling = IntervalCoupling(chains, durations / durations.mean(), problem.bus_count)
@@ -152,8 +159,23 @@ class HorizonModel:
         for interval, table in enumerate(tables):
             own_mw = np.where(table.in_service, [table.p_min_mw, table.p_max_mw], 0.0)
             range_mw[:, interval, own] = own_mw[:, batteries.generator_index[own]]
+        range_mw[:, self.is_lost] = 0.0
         charge_value = np.minimum(batteries.charge_value_per_mwh, batteries.discharge_cost_per_mwh)
         return replace(batteries, p_min_mw=range_mw[0], p_max_mw=range_mw[1], charge_value_per_mwh=charge_value)
+
+    def _resolve_batteries(self, batteries: Batteries) -> Batteries:
+        """Also widen the transmission batteries' entries of ``reach_mw``."""
+        horizon, own, rows = self.horizon, self._own_batteries, self.battery_rows[0, self._own_batteries]
+        margin_mwh = compute_energy_margin(horizon, compute_rated_power(batteries))
+        floor_mwh = compute_floors(batteries, horizon.duration_hours, horizon.setpoint_hours)
+        # No battery charges only for its margin.
+        floor_mwh = np.minimum(floor_mwh + margin_mwh, np.maximum(floor_mwh, batteries.stored_mwh))
+        floor_mwh = floor_mwh if horizon.required_mwh is None else np.maximum(floor_mwh, horizon.required_mwh)
+        reach_mw = np.full((2, *floor_mwh[1:].shape), np.inf)
+        reach_mw[:, :, own] = self.reach_mw[:, :, rows]
+        batteries, reach_mw = resolve_energy_limits(batteries, horizon.duration_hours, floor_mwh, reach_mw)
+        self.reach_mw[:, :, rows] = reach_mw[:, :, own]
+        return batteries
 
     def _build_island(self, interval: int, table: Generators) -> TransmissionNetwork:
         network, feeders, feeder = self.horizon.networks[interval], self.feeders, self.added_feeder
@@ -188,6 +210,9 @@ class HorizonModel:
         added = Generators(bus_index, in_service, p_min_mw, p_max_mw, -unlimited, unlimited, *offers, curve)
         if (reserves := network.reserves) and reserves.shortfall_price_per_mwh is None:
             reserves = replace(reserves, shortfall_price_per_mwh=self.shortage.lost_load_price_per_mwh)
+        if (interfaces := network.interfaces) and self.is_elastic:
+            price = self.shortage.lost_load_price_per_mwh
+            network = replace(network, interfaces=replace(interfaces, excess_price_per_mwh=price))
         buses = feeders.attach_feeders(interval)
         island = append_generators(replace(network, buses=buses, generators=table, reserves=reserves), added, costs)
         return replace(island, generators=self._divide_segments(island.generators))
@@ -228,12 +253,14 @@ class HorizonModel:
         durations, own = self.horizon.duration_hours, self._own_batteries
         members = np.hstack([self._list_members(rows) for rows in self.battery_rows])
         storage = build_storage_chain(self.batteries, members, self.feeders.battery_gain, durations, self.base_mva)
-        reach_pu, battery_rows = self.reach_mw.T / self.base_mva, self.battery_rows[0, own]
+        reach_pu, battery_rows = self.reach_mw / self.base_mva, self.battery_rows[0, own]
         is_der = self.batteries.feeder_index >= 0
         own_storage = storage.select_devices(~is_der)
-        own_storage = replace(own_storage, groups=(*own_storage.groups, build_ramp_rows(reach_pu[battery_rows], 2)))
+        own_storage = replace(
+            own_storage, groups=(*own_storage.groups, build_ramp_rows(reach_pu[..., battery_rows], 2))
+        )
         rows = np.setdiff1d(np.arange(self.own_count), battery_rows)
-        ramps = Chain(self._list_members(rows), (build_ramp_rows(reach_pu[rows]),))
+        ramps = Chain(self._list_members(rows), (build_ramp_rows(reach_pu[..., rows]),))
         return [chain.omit_unlimited_devices() for chain in (ramps, storage.select_devices(is_der), own_storage)]
 
     def _list_members(self, rows: IntegerArray) -> IntegerArray:

@@ -57,7 +57,7 @@ def join_networks(networks: Sequence[TransmissionNetwork]) -> TransmissionNetwor
     first, index = networks[0], np.arange(len(networks))
     bus_start, branch_start = index * len(first.buses.number), index * len(first.branches.from_index)
     ends = {"from_index": bus_start, "to_index": bus_start}
-    buses = _join_tables([each.buses for each in networks], {})
+    buses = _join_tables([each.buses for each in networks], {}, own_voltage_limits_pu=None)
     branches = [each.branches for each in networks]
     if any(each.emergency_rating_mva is not None for each in branches):
         branches = list(map(_state_emergency_ratings, branches))

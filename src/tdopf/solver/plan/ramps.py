@@ -1,4 +1,4 @@
-"""The ramp limits between consecutive intervals."""
+"""The ramp limits between consecutive intervals, as ``compute_reachable_range`` applies them to a binding one."""
 
 from collections.abc import Sequence
 from dataclasses import replace
@@ -6,58 +6,83 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
-from tdopf.model.capability import compute_active_power_range
+from tdopf.model.capability import compute_active_power_range, extend_reactive_ranges
+from tdopf.model.plan import Horizon
+from tdopf.model.ramps import compute_reachable_range
 from tdopf.model.transmission import Generators
 from tdopf.model.unit_ranges import list_unit_ranges, narrow_ranges_to_units
 from tdopf.solver.plan.chains import RowGroup
+from tdopf.solver.plan.margins import compute_ramp_margin
 
+SMALLEST_REACH_MW = 1e-3  # The two rows of a generator that cannot move keep this interior.
 _INTERIOR_FRACTION = 1e-3  # Of its reach: by this much a ramp that the ranges force is widened.
+_FIXED_WIDTH_MW = 1e-6
+_ROUTE_MARGIN_FRACTION = 0.25  # Of one step's ramp.
 
 
+@np.errstate(invalid="ignore")
 def resolve_ramps(
-    tables: Sequence[Generators], ramp_mw_per_hour: FloatArray, duration_hours: FloatArray
+    horizon: Horizon, tables: Sequence[Generators], route_mw: FloatArray | None
 ) -> tuple[list[Generators], FloatArray]:
-    """Return each interval's generators, and the MW [interval - 1, generator] by which they may move into the next.
+    """Return each interval's generators, and the MW [(down, up), interval - 1, generator] of their moves into the next.
 
-    Ramps alone never make a horizon infeasible, as in ``apply_ramp_limits``. A generator that returns starts from 0 MW,
-    and ramps toward its minimum load. One that cannot reach any other range moves as fast as it must. A limit that
-    cannot bind is infinite.
+    Some schedule of each generator is strictly within both. It ramps early for a later minimum load, as far as it can.
+    A maximum or a schedule takes precedence over the ramp limit, which is widened for it. A limit that cannot bind is
+    infinite. ``route_mw`` is ``HorizonModel``'s ``route_pu`` for these generators.
     """
-    tables = [_divide_units(each, np.isfinite(ramp_mw_per_hour)) for each in tables]
-    reach_mw = duration_hours[:-1, None] * ramp_mw_per_hour
-    lowest, highest = _get_output_range(tables[0])
-    for index, reach in enumerate(reach_mw, 1):
-        table, was_fixed = tables[index], lowest == highest
-        own_lowest, own_highest = _get_output_range(table)
-        is_starting = was_fixed & table.in_service & (own_lowest < own_highest)
-        is_starting &= (own_lowest > (highest + reach).clip(0)) | (own_highest < (lowest - reach).clip(max=0))
-        if is_starting.any():
-            start_mw = np.clip(own_lowest, lowest - reach, highest + reach)
-            own_lowest, own_highest = np.where(is_starting, start_mw, [own_lowest, own_highest])
-            p_min_mw, p_max_mw = np.where(is_starting, start_mw, [table.p_min_mw, table.p_max_mw])
-            tables[index] = replace(table, p_min_mw=p_min_mw, p_max_mw=p_max_mw)
-        with np.errstate(invalid="ignore"):
-            gap = np.fmax(own_lowest - highest, lowest - own_highest)
-            reach[:] = np.fmax(reach, gap + _INTERIOR_FRACTION * reach)
-            can_bind = table.in_service & (reach < np.fmax(own_highest - lowest, highest - own_lowest))
-        reach[~can_bind] = np.inf
-        lowest, highest = np.maximum(own_lowest, lowest - reach), np.minimum(own_highest, highest + reach)
+    ramp, hours = horizon.ramp_mw_per_hour, horizon.duration_hours[:-1].copy()
+    has_ramp, route_mw = np.isfinite(ramp), np.empty((1, len(ramp))) if route_mw is None else route_mw
+    tables = [_divide_units(each, has_ramp) for each in tables]
+    hours[: len(route_mw) - 1] = hours[: len(route_mw) - 1].clip(max=hours[0])
+    reach_mw, previous_mw = np.full((2, len(hours), len(ramp)), np.inf), _get_output_range(tables[0])
+    for index, table in enumerate(tables[1:], 1):
+        lowest, highest = previous_mw
+        # A generator that returns has one binding interval to move from 0 MW, however long it was out of service.
+        step = ramp * np.minimum(
+            hours[index - 1], np.where(tables[index - 1].in_service, np.inf, horizon.setpoint_hours)
+        )
+        was_fixed = highest - lowest < _FIXED_WIDTH_MW
+        step = np.where(
+            was_fixed | ~has_ramp, step, np.fmax(step - compute_ramp_margin(horizon, step), SMALLEST_REACH_MW)
+        )
+        model_mw = table.p_max_mw if horizon.model_p_max_mw is None else horizon.model_p_max_mw
+        from_lowest, from_highest = (
+            compute_reachable_range(table, model_mw, np.array([origin - step, origin + step]))[0]
+            for origin in previous_mw
+        )
+        reachable_mw, interior = np.array([from_lowest[0], from_highest[1]]), _INTERIOR_FRACTION * step
+        forced = np.array([highest - from_highest[0], from_lowest[1] - lowest])
+        is_forced = forced > step + _FIXED_WIDTH_MW
+        reach = np.where(is_forced, forced + interior, step)
+
+        own_mw = _get_output_range(table)
+        range_mw = np.array(
+            [
+                np.fmin(own_mw[0], np.fmax(reachable_mw[0], highest + step - interior)),
+                np.fmax(own_mw[1], np.fmin(reachable_mw[1], lowest - step + interior)),
+            ]
+        )
+        range_mw = np.where(is_forced | was_fixed, reachable_mw, range_mw)
+        if index < len(route_mw):
+            center_mw, margin_mw = route_mw[index].clip(*reachable_mw), _ROUTE_MARGIN_FRACTION * hours[0] * ramp
+            range_mw = np.array(
+                [np.fmax(range_mw[0], center_mw - margin_mw), np.fmin(range_mw[1], center_mw + margin_mw)]
+            )
+        range_mw = np.where(has_ramp & table.in_service, range_mw, own_mw)
+        p_min_mw, p_max_mw = np.where(range_mw == own_mw, [table.p_min_mw, table.p_max_mw], range_mw)
+        tables[index] = extend_reactive_ranges(table, replace(table, p_min_mw=p_min_mw, p_max_mw=p_max_mw))
+
+        can_bind = table.in_service & (reach + _FIXED_WIDTH_MW < [highest - range_mw[0], range_mw[1] - lowest])
+        reach_mw[:, index - 1] = down, up = np.where(can_bind, reach, np.inf)
+        previous_mw = np.array([np.fmax(range_mw[0], lowest - down), np.fmin(range_mw[1], highest + up)])
     return tables, reach_mw
 
 
-def narrow_ranges(generators: Generators, center_mw: FloatArray, margin_mw: FloatArray) -> Generators:
-    """Return ``generators`` within ``margin_mw`` of their outputs that are nearest to ``center_mw``, unless NaN."""
-    lowest, highest = generators.p_min_mw, generators.p_max_mw
-    center_mw = center_mw.clip(lowest, highest)
-    return replace(
-        generators, p_min_mw=np.fmax(lowest, center_mw - margin_mw), p_max_mw=np.fmin(highest, center_mw + margin_mw)
-    )
-
-
 def build_ramp_rows(reach_pu: FloatArray, members_per_interval: int = 1) -> RowGroup:
-    """Return the rows of ``reach_pu`` [device, interval - 1]. A device's output is the sum of an interval's members."""
-    pattern = np.tile(np.diff(np.eye(reach_pu.shape[1] + 1), axis=0), members_per_interval)
-    return RowGroup(pattern, np.ones((len(reach_pu), pattern.shape[1])), -reach_pu, reach_pu)
+    """Return the rows of ``reach_pu`` [(down, up), interval - 1, device], for the sums of each interval's members."""
+    down, up = reach_pu.transpose(0, 2, 1)
+    pattern = np.tile(np.diff(np.eye(down.shape[1] + 1), axis=0), members_per_interval)
+    return RowGroup(pattern, np.ones((len(down), pattern.shape[1])), -down, up)
 
 
 def _get_output_range(generators: Generators) -> FloatArray:

@@ -10,6 +10,7 @@ import numpy as np
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.plan import FeederCalibration, Horizon
 from tdopf.model.transmission import Buses
+from tdopf.solver.plan.margins import compute_draw_margin
 
 _GAIN_RANGE = (0.85, 1.15)  # A ratio of a DER's price to its bus's that is outside it is due to a limit, not to losses.
 _SMALLEST_PRICE_PER_MWH = 5.0  # At a smaller bus price, the secondary costs distort that ratio.
@@ -40,13 +41,21 @@ class ReducedFeeders:
         loss_mva = calibration.boundary_mva + output_mw + 1j * calibration.der_q_mvar - calibration.load_mva
         loss_mva, load_mw = np.where(np.isfinite(loss_mva), loss_mva, 0), calibration.load_mva.real
         ratio = np.divide(totals.load_mva.real, load_mw, out=np.ones(self.in_service.shape), where=load_mw > 0)
-        # The reactive part is mostly that of capacitors.
-        loss_mva = loss_mva.real * ratio.clip(0, _LARGEST_LOAD_RATIO) + 1j * loss_mva.imag
-        self.load_mva: ComplexArray = self.in_service * (totals.load_mva + loss_mva)  # The draw with idle DERs.
+        # Losses are quadratic. A negative part is due to loads that follow the voltage, or to capacitors.
+        ratio, loss_mw, loss_mvar = ratio.clip(0, _LARGEST_LOAD_RATIO), loss_mva.real, loss_mva.imag
+        loss_mva = loss_mw * np.where(loss_mw > 0, ratio**2, ratio) + 1j * loss_mvar * np.where(
+            loss_mvar > 0, ratio**2, 1
+        )
+        available_mw = np.array([_sum_by_feeder(groups.feeder_index, each, count) for each in groups.p_max_mw])
+        margin_mw = compute_draw_margin(horizon, np.where(self.in_service, totals.load_mva.real - available_mw, 0.0))
+        # The draw with idle DERs.
+        self.load_mva: ComplexArray = self.in_service * (totals.load_mva + loss_mva + margin_mw)
         self.q_range_mvar = self.in_service * np.array([totals.q_min_mvar, totals.q_max_mvar])
         self.q_reference_mvar = np.nan_to_num(calibration.der_q_mvar).clip(*self.q_range_mvar)
 
-        is_limited = bus_price[groups.feeder_index] > groups.cost_per_mwh[0] + _CURTAILMENT_MARGIN_PER_MWH
+        # At a DER that only its offer curtails, the price is near that of the bus.
+        price = np.fmax(groups.cost_per_mwh[0], calibration.group_price_per_mwh / _GAIN_RANGE[0])
+        is_limited = bus_price[groups.feeder_index] > price + _CURTAILMENT_MARGIN_PER_MWH
         is_limited &= (calibration.group_p_mw < calibration.group_p_max_mw) & (groups.cost_per_mw2h[0] == 0)
         used = np.divide(
             calibration.group_p_mw, calibration.group_p_max_mw, out=np.ones(len(is_limited)), where=is_limited

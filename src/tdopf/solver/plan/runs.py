@@ -23,9 +23,11 @@ from tdopf.solver.master.warm_start import decode_warm_start, encode_warm_start,
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.imbalances import sum_imbalances
 from tdopf.solver.plan.schedule import sum_shed_load
 from tdopf.solver.plan.security import HorizonScreening
 from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.transmission.constraints.interfaces import InterfaceExcesses
 from tdopf.solver.transmission.constraints.outages import OutageLimits
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem
@@ -60,11 +62,16 @@ _LARGE_RUN_OPTIONS: dict[str, Any] = {
 class Start(StrEnum):
     WARM = "plan_warm"
     COLD = "plan_cold"
+    ELASTIC = "plan_elastic"  # Cold, with priced imbalances, after the others have failed.
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
     SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
     RESTRICTED = "plan_restricted"  # With the energy for the batteries' reserve, from the first run's dispatch.
+    REDUCED = "plan_reduced"  # Like ELASTIC, without the effort for the intervals that cannot be saved.
     RELAXED = "plan_relaxed"  # Like CROSSING after failures, with small costs.
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
+
+
+_ELASTIC_STARTS = (Start.ELASTIC, Start.REDUCED)
 
 
 class Solution(NamedTuple):
@@ -82,6 +89,13 @@ class Solution(NamedTuple):
         """Return the MW that each interval sheds."""
         solution = build_solution(self.iterate.problem, self.iterate.master, np.empty(0), np.empty(0))
         return sum_shed_load(solution, self.model.interval_count)
+
+    def has_imbalance(self) -> bool:
+        """Return whether a later plan of similar intervals needs an elastic model too."""
+        point = self.iterate.point
+        excesses = [point.iterate.x[each.variables] for each, _ in point.constraints.list_families(InterfaceExcesses)]
+        has_excess = any((each > self.iterate.options.primal_tolerance).any() for each in excesses)
+        return has_excess or bool(sum_imbalances(point, self.model.interval_count).any())
 
     def has_final_passes(self) -> bool:
         """Return whether a screening can change this solution, and not only the next plan's rows."""
@@ -128,6 +142,8 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
         problem = problem.permit_shortage(model.shortage) if has_stored_shortage(problem, warm_start) else problem
         problem = passes.add_carried_rows(problem) if passes else problem
         warm = decode_warm_start(problem, warm_start)
+    if start in _ELASTIC_STARTS:
+        problem = problem.permit_shortage(model.shortage)
     iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), inputs.path)
     weight = min(
         choose_cost_weight(warm.y if warm else None, options, has_priced_limits=False, is_alternative=False),
@@ -142,7 +158,7 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
         barrier = options.cold_barrier if start == Start.CROSSING else options.local_search_barrier
         weight = min(weight, options.scarcity_cost_weight if start == Start.RELAXED else options.extreme_cost_weight)
         iterate.start(barrier, None, ObjectiveWeights(weight), (), model.join_rows(start_pu))
-    elif start == Start.COLD:
+    elif start in (Start.COLD, *_ELASTIC_STARTS):
         iterate.start(options.cold_barrier, None, ObjectiveWeights(weight))
     elif not (warm and start_warm(iterate, warm, weight)):
         return None
@@ -171,6 +187,7 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
 
     Any other large run converges before its first pass, so that a deadline during the passes leaves a plan and rows.
     """
+    start = Start.COLD if start in _ELASTIC_STARTS else start
     options = options if start == Start.COLD else replace(options, iteration_limit=_ITERATION_LIMIT)
     if not is_secured:
         return options

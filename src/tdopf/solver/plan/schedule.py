@@ -9,6 +9,7 @@ from tdopf.model.solution import TransmissionSolution
 from tdopf.solver.master.path import SolvePath
 from tdopf.solver.plan.battery_reserve import list_restrictions
 from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.imbalances import sum_imbalances
 from tdopf.solver.plan.storage import compute_stored_energy
 from tdopf.solver.plan.transfer import build_transfer, compute_opportunity_costs
 from tdopf.solver.transmission import equations
@@ -31,8 +32,9 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
         feeder_p_mw=model.compute_feeder_draws(p_mw).real,
         price_per_mwh=np.where(network.buses.in_service, solution.price_per_mwh, np.nan).reshape(count, -1),
         unserved_mw=sum_shed_load(solution, count),
+        imbalance_mva=np.hypot(*sum_imbalances(point, count).T),
         cost=compute_cost(model, point),
-        transfer=build_transfer(model, compute_opportunity_costs(model, point), generator_p_mw, battery_p_mw),
+        transfer=build_transfer(model, compute_opportunity_costs(model, point), p_mw),
         iteration_count=path.iteration_count,
         solve_path=tuple(map(str, path.entries)),
         warm_start=warm_start,
@@ -52,7 +54,7 @@ def list_reserve_restrictions(model: HorizonModel, point: MasterPoint) -> list[H
 
 
 def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
-    """Return the horizon's cost in $: of the offers, the reserve, the shed load and the reserve's shortfall."""
+    """Return the horizon's cost in $: of the offers, the reserve, shed load, imbalances and reserve shortfalls."""
     network, formulation, generation = point.problem.network, point.formulation, point.iterate.generation
     count, solution = model.interval_count, build_solution(point.problem, point.iterate, np.empty(0), np.empty(0))
     costs = formulation.epigraph_cost * np.nan_to_num(
@@ -61,7 +63,9 @@ def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
     for axis, polynomial in enumerate((formulation.cost_polynomial, formulation.reactive_cost_polynomial)):
         costs += equations.evaluate_costs(polynomial, generation, axis)[0]
     totals: FloatArray = model.split_rows(costs).sum(axis=1)
-    totals += model.shortage.lost_load_price_per_mwh * sum_shed_load(solution, count)
+    totals += model.shortage.lost_load_price_per_mwh * (
+        sum_shed_load(solution, count) + sum_imbalances(point, count).sum(axis=1)
+    )
     if (reserves := network.reserves) and (reserve_mw := solution.reserve_mw) is not None:
         shortfall_mw = compute_shortfalls(reserves, reserve_mw, point.problem.options.primal_tolerance * model.base_mva)
         totals += (reserves.cost_per_mwh * reserve_mw).reshape(count, -1).sum(axis=1)

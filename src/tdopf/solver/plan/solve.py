@@ -1,6 +1,6 @@
 """The control flow of a plan: a few runs of the master on the whole horizon, under one iteration budget."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -15,10 +15,12 @@ from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.plan import crossing
 from tdopf.solver.plan.crossing import CrossingState, PlannedInterval, Target
 from tdopf.solver.plan.horizon_model import HorizonModel
+from tdopf.solver.plan.imbalances import sum_imbalances
 from tdopf.solver.plan.runs import RunInputs, Solution, Start, execute_run
 from tdopf.solver.plan.schedule import build_plan, compute_cost, list_reserve_restrictions
 
 ITERATION_BUDGET = 250  # Of all runs of a plan, without its final N-1 passes.
+_ELASTIC_ITERATION_BUDGET = 150  # If those have all failed.
 # No result has a plan's powers, and the reduced feeders are less accurate than this.
 PLAN_OPTIONS = replace(
     DEFAULT_OPTIONS,
@@ -31,6 +33,7 @@ PLAN_OPTIONS = replace(
     restoration_limit=1,
 )
 _UNSERVED_TOLERANCE_MW = 0.01
+_LOST_LOAD_FRACTION = 0.01  # An interval with an imbalance of this part of its load cannot be saved.
 
 
 class _BudgetSpentError(SolveError):
@@ -67,30 +70,57 @@ class _PlanSolve:
         self._horizon, self._observer, self._iteration_budget = horizon, observer, iteration_budget
         self._near_count, self._path = crossing.count_near_intervals(horizon.duration_hours), SolvePath()
         self._state, self._reason = CrossingState(), ""  # The reason is that of the last failure.
+        self._was_elastic = False  # The last plan had an imbalance.
         if warm_start:
-            self._state, warm_start = CrossingState.decode_state(warm_start)
+            self._was_elastic = bool(warm_start[0])
+            self._state, warm_start = CrossingState.decode_state(warm_start[1:])
         self._inputs = RunInputs(options, security, warm_start, self._observe_iteration, self._path)
 
     def find_plan(self) -> Plan | PlanFailure:
-        solution, path, model = None, self._path, HorizonModel(self._horizon)
-        try:
-            if not (solution := self._continue_crossing(model)):
-                solution = self._execute_run(Start.WARM, model) if self._inputs.warm_start else None
-                solution = solution or self._execute_run(Start.COLD, model)
-                solution = self._leave_surplus(solution) if solution else self._recover_from_failures(model)
-            solution = solution and self._restrict_reserves(solution)
-        except SolveError as error:
-            if not (solution or isinstance(error, _BudgetSpentError)):
-                raise
-            self._reason = str(error)
-            path.record_stage("plan_budget", Outcome.FAILED)
+        solution, path = self._spend_budget(self._find_solution), self._path
+        if not solution:
+            self._iteration_budget = path.iteration_count + _ELASTIC_ITERATION_BUDGET
+            solution = self._spend_budget(self._find_elastic_solution)
         if not solution:
             stages = tuple(map(str, path.entries))
             return PlanFailure(PlanFailureCause.NOT_CONVERGED, self._reason, path.iteration_count, stages)
         return self._complete_plan(solution)
 
+    def _spend_budget(self, find_solutions: Callable[[], Iterator[Solution | None]]) -> Solution | None:
+        """Return the last of ``find_solutions`` before the end of the budget."""
+        solution = None
+        try:
+            for solution in find_solutions():  # noqa: B007
+                pass
+            solution = solution and self._omit_lost_intervals(solution)
+            solution = solution and self._restrict_reserves(solution)
+        except SolveError as error:
+            if not (solution or isinstance(error, _BudgetSpentError)):
+                raise
+            self._reason = str(error)
+            self._path.record_stage("plan_budget", Outcome.FAILED)
+        return solution
+
+    def _find_solution(self) -> Iterator[Solution | None]:
+        model = HorizonModel(self._horizon)
+        if solution := self._continue_crossing(model):
+            yield solution
+            return
+        if self._inputs.warm_start:
+            warm_model = HorizonModel(self._horizon, is_elastic=True) if self._was_elastic else model
+            solution = self._execute_run(Start.WARM, warm_model)
+        yield (solution := solution or self._execute_run(Start.COLD, model))
+        yield self._leave_surplus(solution) if solution else self._recover_from_failures(model)
+
+    def _find_elastic_solution(self) -> Iterator[Solution | None]:
+        yield self._execute_run(Start.ELASTIC, HorizonModel(self._horizon, is_elastic=True))
+
     def _complete_plan(self, solution: Solution) -> Plan:
-        iterate, passes, state = solution.iterate, solution.passes, self._state.encode_state()
+        iterate, passes, state = (
+            solution.iterate,
+            solution.passes,
+            bytes([solution.has_imbalance()]) + self._state.encode_state(),
+        )
         if passes and solution.has_final_passes():
             passes.finish_run(iterate, solution.run._replace(observe=self._observe_pass))
         plan = build_plan(solution.model, iterate.point, self._path, state + solution.encode_warm_start())
@@ -134,6 +164,16 @@ class _PlanSolve:
             if second:
                 return second
         return first
+
+    def _omit_lost_intervals(self, first: Solution) -> Solution:
+        """A smaller imbalance saves no interval, so nothing is spent on one that is far beyond the plan's errors."""
+        model = first.model
+        load_mw = np.array([abs(each.buses.load_mw).sum() for each in model.islands])
+        is_lost = sum_imbalances(first.iterate.point, model.interval_count).sum(axis=1) > _LOST_LOAD_FRACTION * load_mw
+        is_lost[0] = False
+        if not is_lost.any():
+            return first
+        return self._execute_run(Start.REDUCED, HorizonModel(self._horizon, is_elastic=True, is_lost=is_lost)) or first
 
     def _restrict_reserves(self, first: Solution) -> Solution:
         """Return the cheapest solution in which the batteries have the energy for their awards, or else ``first``."""

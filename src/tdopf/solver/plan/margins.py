@@ -1,0 +1,35 @@
+"""What the advisory intervals leave unused, so that the plan's errors cannot make a later interval infeasible.
+
+The binding interval has no margin. Each case can therefore make up for the last one's deviation from its plan.
+See journal/decisions/followable-plan.md.
+"""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.plan import Horizon
+
+# A binding setpoint follows an offer, and so misses the planned one by about the plan's tolerance.
+_TOLERANCE_MW = 0.01
+_RAMP_FRACTION, _LARGEST_RAMP_FRACTION = 1e-3, 0.02
+_ENERGY_FRACTION, _LARGEST_ENERGY_FRACTION = 5e-4, 5e-3
+_DRAW_FRACTION = 0.02  # Of a change of a reduced feeder's net load, by which its draw changes further.
+
+
+def compute_ramp_margin(horizon: Horizon, reach_mw: FloatArray) -> FloatArray:
+    """Return the MW by which an advisory ramp is smaller than ``reach_mw``."""
+    return horizon.has_margins * np.minimum(
+        _TOLERANCE_MW + _RAMP_FRACTION * reach_mw, _LARGEST_RAMP_FRACTION * reach_mw
+    )
+
+
+def compute_energy_margin(horizon: Horizon, rated_mw: FloatArray) -> FloatArray:
+    """Return the MWh [interval, battery] by which an advisory floor is higher than the battery's."""
+    margin_mw = np.minimum(_TOLERANCE_MW + _ENERGY_FRACTION * rated_mw, _LARGEST_ENERGY_FRACTION * rated_mw)
+    return horizon.has_margins * np.outer(horizon.duration_hours.cumsum() - horizon.duration_hours[0], margin_mw)
+
+
+def compute_draw_margin(horizon: Horizon, net_load_mw: FloatArray) -> FloatArray:
+    """Return the MW to add to ``net_load_mw`` [interval, feeder]. They enlarge its change, in either direction."""
+    margin_mw: FloatArray = horizon.has_margins * _DRAW_FRACTION * (net_load_mw - net_load_mw[0])
+    return margin_mw
