@@ -3,6 +3,7 @@
 import json
 from dataclasses import replace
 from math import inf
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import INITIAL_STATE_FILE
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
+from tdopf.model.element_index import index_grid
 from tdopf.model.security import SecurityPolicy
 from tdopf.results.incumbent import rank_result
 from tdopf.results.look_ahead import planner, policy
@@ -103,19 +105,16 @@ def test_advisory_rows_cost_no_interval_and_a_distant_deadline_changes_nothing(t
             assert describe_result(timed) == (False, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a secured run has a smaller cost weight")
 @pytest.mark.parametrize("seed", range(4))
 def test_security_costs_only_one_screening(tmp_path, seed):
     plain_grid, secure_grid = create_grids(tmp_path, seed)
-    with LocalSolver(plain_grid, 1) as plain, LocalSolver(secure_grid, 1) as secure:
-        for forecast, _ in list_forecasts(secure, seed):
-            # The preceding dispatch is the secured one in both.
-            plain.initial_state = secure.initial_state
-            seconds = solve_until_deadline(plain, forecast).seconds + STEPS.screening
-            timed = solve_until_deadline(secure, forecast, seconds)
+    with LocalSolver(secure_grid, 1) as solver:
+        for forecast, _ in list_forecasts(solver, seed):
+            with mock.patch.object(solver, "index", index_grid(plain_grid)):
+                seconds = solve_until_deadline(solver, forecast).seconds + STEPS.screening
+            timed = solve_until_deadline(solver, forecast, seconds)
             assert timed.seconds <= seconds and verify_result(secure_grid, forecast, timed.files).passed
             assert_says_what_it_lacks(timed)
-            plain.solve_forecast(forecast)
 
 
 def test_solution_before_a_search_is_published_at_the_deadline(tmp_path):

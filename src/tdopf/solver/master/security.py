@@ -35,6 +35,7 @@ from tdopf.solver.master.security_screening import (
 )
 from tdopf.solver.master.security_search import Descent, continue_descent
 from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
+from tdopf.solver.master.shortage import restart_run
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission.constraints.outages import (
     compute_excess_prices,
@@ -63,9 +64,21 @@ class SecurityPasses:
     ) -> None:
         self._restores_outages = restores_outages
         self._defers_screening, self.has_deferred_screening = defers_screening, False
+        self.pass_weight = 1.0  # The largest cost weight of a pass, to which the first one after a plain run changes.
         self._task, self._options, self._carried = task, options, carried
         self._final_rows, self._final_restoration = NO_ROWS, carried.restoration
         self.begin_run()
+
+    def begin_plain_solve(self, problem: MasterProblem) -> bool:
+        """Return whether the runs before the first screening have neither rows nor the cost weight that rows need.
+
+        Both add iterations. A large network keeps its carried rows, because it may have no time to find them again.
+        """
+        is_large, carried = problem.bus_count > self._options.exact_bus_limit, self._carried
+        self.has_deferred_screening = self._defers_screening and not (
+            is_large and (len(carried.rows) or carried.is_trusted)
+        )
+        return self.has_deferred_screening
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
@@ -105,7 +118,7 @@ class SecurityPasses:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
         if not (self._coarse_count and _is_near_optimum(iterate)) or self._has_trusted_rows(iterate):
             return False
-        if self._defers_screening:
+        if self._defers_screening and not self.last_screening:
             self.has_deferred_screening = True
             return False
         screening = self._screen_iterate(iterate, may_be_final=False)
@@ -121,13 +134,14 @@ class SecurityPasses:
 
     def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
         """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
+        # After a deferred screening, the first pass has all the work of a first run, and so its limit and screenings.
+        first_run = run._replace(revise=self.revise_rows) if self.has_deferred_screening else None
         options = replace(run.options, iteration_limit=self._options.iteration_limit)
         run = run._replace(options=options, revise=None)
         best: tuple[CoupledIterate, ScreenedIterate] | None = None
         is_small = measure_work(iterate) <= self._options.gap_work and has_only_exact_rows(iterate)
         descent = Descent() if is_small and self._options.final_pass_limit else None
-        is_unscreened = self._has_trusted_rows(iterate) or self.has_deferred_screening
-        pass_limit = self._options.final_pass_limit + self._coarse_count * is_unscreened
+        pass_limit = self._options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
         for pass_count in count():
             screening = self.last_screening = self._screen_iterate(iterate, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, is_converged=True)
@@ -140,7 +154,8 @@ class SecurityPasses:
                 if is_last:
                     break
                 best = iterate.save_solution(), screening
-            if is_last or self._repeat_run(iterate, run, screening, descent) == Outcome.FAILED:
+            next_run, first_run = first_run or run, None
+            if is_last or self._repeat_run(iterate, next_run, screening, descent) == Outcome.FAILED:
                 saved, screening = best
                 iterate.restore_solution(saved)
                 break
@@ -241,6 +256,8 @@ class SecurityPasses:
     ) -> Outcome:
         try:
             self._apply_screening(iterate, screening, self._options.smallest_barrier, descent)
+            if iterate.weights.cost > self.pass_weight:
+                restart_run(iterate, run.device_policies, iterate.barrier, self.pass_weight)
             complete_run(iterate, run)
         except ConvergenceError:
             return iterate.path.record_stage(SECURED, Outcome.FAILED)
