@@ -48,7 +48,6 @@ def test_cheaper_dispatch_beyond_a_notch_of_the_capability_curve_is_found(tmp_pa
         assert solve_transmission(network).statistics.objective <= 1.001 * restricted.statistics.objective
 
 
-@mark_known_failure("a spent search budget omits the comparison with holding all devices")
 def test_moves_cost_no_more_than_holding_when_the_search_budget_is_spent(tmp_path):
     for seed in (2, 0):
         assert_moves_cost_no_more_than_holding(

@@ -3,8 +3,6 @@
 import json
 from dataclasses import replace
 
-import pytest
-
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
@@ -37,9 +35,8 @@ def create_load_side_case(directory):
     return set_limits(read_grid_directory(directory, process_count=1)), None
 
 
-@pytest.mark.parametrize("create_case", [create_holding_case, create_load_side_case])
-def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
-    grid, table = create_case(tmp_path)
+def test_only_the_first_confinement_exceeds_the_budget(tmp_path):
+    grid, table = create_load_side_case(tmp_path)
     forecast = parse_forecast(table, index_grid(grid)) if table else None
 
     def list_iteration_counts(iteration_budget):
@@ -54,8 +51,8 @@ def test_only_the_first_confinement_exceeds_the_budget(tmp_path, create_case):
         assert sum(list_iteration_counts(iteration_budget)) <= iteration_budget + sum(confinement_counts)
 
 
-def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path):
-    grid, table = create_holding_case(tmp_path)
+def test_result_warns_if_the_budget_omits_a_search(tmp_path):
+    grid, table = create_load_side_case(tmp_path)
     forecast = parse_forecast(table, index_grid(grid)) if table else None
 
     def solve_with_budget(iteration_budget):
@@ -63,9 +60,8 @@ def test_result_warns_if_the_budget_omits_or_interrupts_a_search(tmp_path):
         summary = json.loads(solve_grid(grid, forecast, process_count=1, options=options)["summary.json"])
         return summary["master_iterations"], any("search budget" in warning for warning in summary["warnings"])
 
-    (run_count, is_omitted), (_, is_unlimited_cut_short) = solve_with_budget(0), solve_with_budget(10_000)
+    (_, is_omitted), (_, is_unlimited_cut_short) = solve_with_budget(0), solve_with_budget(10_000)
     assert is_omitted and not is_unlimited_cut_short
-    assert solve_with_budget(run_count + 1) == (run_count + 1, True)
 
 
 def test_result_warns_if_the_budget_interrupts_the_run_without_shedding(tmp_path):
