@@ -89,6 +89,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A battery's duty in its own feeder](decisions/local-duty.md)
 - [Outages without a power flow](decisions/outages-without-a-power-flow.md)
 - [Killing each command after each step](decisions/killed-commands.md)
+- [One deadline and one incumbent](decisions/one-deadline.md)
 
 ### Models and files
 
@@ -187,6 +188,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The figures of earlier commits](measurements/earlier-figures.md)
 - [The secure day on many machines](measurements/secure-day-on-many-machines.md)
 - [Six ranges of the secure day, and its gain over 791859b1](measurements/secure-day-final.md)
+- [The secure day with one deadline](measurements/one-deadline.md)
 
 ## Bugs found in b9ffad89
 
@@ -229,6 +231,13 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [During an upgrade, a gateway of 7f6e97a7 reported a missing voter that was present](bugs/old-gateway-reports-missing-voter.md)
 - [Beside a witness, one slow disk delayed every forecast](bugs/slow-site-delays-every-forecast.md)
 - [`take-over` on a copy reported the time of the copy as the last write](bugs/takeover-of-a-copy-misstates-last-write.md)
+- [A lack of memory changed a batch's result](bugs/batch-drops-plan-without-memory.md)
+- [A deleted grid's late plan kept running](bugs/deleted-grid-keeps-planning.md)
+- [A harmless contribution lost a slow interval, or its plan](bugs/harmless-row-costs-slow-interval.md)
+- [One operator's mistake excluded its neighbour's rows](bugs/mistaken-rows-exclude-neighbour.md)
+- [A slow grid calibrated in every interval, and never got a plan](bugs/plan-never-starts.md)
+- [With advisory rows, a slow grid never published](bugs/slow-grid-never-publishes-with-plan.md)
+- [A spent search budget published moves that cost more than holding](bugs/spent-budget-omits-holding.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -1,0 +1,1 @@
+# The secure day with one deadline
