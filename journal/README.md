@@ -238,6 +238,10 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A slow grid calibrated in every interval, and never got a plan](bugs/plan-never-starts.md)
 - [With advisory rows, a slow grid never published](bugs/slow-grid-never-publishes-with-plan.md)
 - [A spent search budget published moves that cost more than holding](bugs/spent-budget-omits-holding.md)
+- [A DER's measurement of nine times its rating became load](bugs/impossible-der-measurement-accepted.md)
+- [Curtailed PV became load without secondary costs](bugs/measurement-ignores-curtailment.md)
+- [A head measurement in kW ordered 240 MW to be shed](bugs/measurement-in-kw-is-accepted.md)
+- [A correct measurement of reverse flow was ignored](bugs/reverse-flow-measurement-ignored.md)
 
 ## Bugs found in 7f6e97a7
 

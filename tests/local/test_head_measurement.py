@@ -158,3 +158,57 @@ def test_measurement_of_an_almost_wholly_shed_load_is_ignored(tmp_path):
         files = solver.solve_forecast(parse_limited_rows(grid, 1, 0.01))
     assert read_outcome(files)[0] == pytest.approx(2, abs=0.1)
     assert "measured_p_mw is ignored, because the last result sheds 9" in read_outcome(files)[1][0]
+
+
+def read_load_scale(files):
+    return decode_table(files["boundaries.parquet"])["load_scale"][0].as_py()
+
+
+@pytest.mark.parametrize("measured_mw", [2.4, 24, 240])
+def test_measurement_far_above_the_feeders_load_sheds_nothing(tmp_path, measured_mw):
+    grid = read_grid(tmp_path, "Edit Vsource.source mvasc3=2000 mvasc1=2100\nEdit Line.main length=0.01", shortage={})
+    files = solve_grid(grid, parse_rows(grid, f"f,feeder,{measured_mw}"), process_count=1)
+    draw_mw, (warning,) = read_outcome(files)
+    assert draw_mw == pytest.approx(0.3, rel=0.05) and "measured_p_mw is ignored" in warning
+
+
+def test_measurement_that_would_collapse_the_voltage_is_ignored(tmp_path):
+    grid = read_grid(tmp_path, "Edit Line.main length=20", shortage={}, voltage_min_pu=0.8)
+    files = solve_grid(grid, parse_rows(grid, "f,feeder,0.85"), process_count=1)
+    assert read_load_scale(files) is None and not json.loads(files["summary.json"])["degraded"]
+
+
+def test_measurement_corrects_a_forecast_that_is_far_too_low(tmp_path):
+    grid = read_grid(tmp_path, "")
+    files = solve_grid(grid, parse_rows(grid, "f,feeder,0.9", "f,load.a,,0.05"), process_count=1)
+    assert read_load_scale(files) == pytest.approx(60, rel=0.03)
+
+
+@pytest.mark.parametrize("row", ["f,pvsystem.a,3.0", "f,pvsystem.a,-0.4", "f,generator.a,300", "f,generator.a,-0.3"])
+def test_output_beyond_a_ders_rating_is_ignored(grid, row):
+    expected, files = (
+        solve_grid(grid, parse_rows(grid, "f,feeder,2.3", *rows), process_count=1) for rows in ([], [row])
+    )
+    assert read_load_scale(files) == read_load_scale(expected)
+    assert f"measured_p_mw of {row.split(',')[1]} is ignored" in read_outcome(files)[1][0]
+
+
+@pytest.mark.parametrize("secondary_cost_scale", [0, 1])
+@pytest.mark.parametrize("load_scale", [0.05, 0.3, 1, 2.5])
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "Edit Line.main length=8\nNew PVSystem.p bus1=a kv=12.47 pmpp=6000 kva=6000 kvarmax=0 kvarmaxabs=0",
+        "Edit Line.main normamps=60\nNew PVSystem.p bus1=a kv=12.47 pmpp=3000 kva=3000",
+        "New Transformer.t buses=[a b] kvs=[12.47 4.16] kvas=[20000 20000] %noloadloss=1.5",
+    ],
+    ids=["reverse_flow", "curtailment", "no_load_losses"],
+)
+def test_last_draw_gives_the_last_load(tmp_path, commands, load_scale, secondary_cost_scale):
+    grid = read_grid(
+        tmp_path, commands, secondary_cost_scale=secondary_cost_scale, voltage_max_pu=1.2, voltage_min_pu=0.8
+    )
+    with LocalSolver(grid, 1) as solver:
+        draw_mw = read_outcome(solver.solve_forecast(parse_rows(grid, f"f,load.a,,{load_scale}")))[0]
+        files = solver.solve_forecast(parse_rows(grid, f"f,feeder,{draw_mw}"))
+    assert read_load_scale(files) == pytest.approx(load_scale, rel=1e-3)

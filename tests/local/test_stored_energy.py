@@ -70,7 +70,8 @@ def test_generator_without_a_tank_has_no_stored_energy(tmp_path):
     grid = read_grid(tmp_path, GENERATOR.replace("usefuel=yes", ""), secondary_cost_scale=0)
     with LocalSolver(grid, process_count=1) as solver:
         assert get_unit(solve_row(solver, "f,generator.unit,0,", 0)[1])["stored_kwh"] is None
-        assert INITIAL_STATE_FILE not in solve_row(solver, "f,generator.unit,0,", 1)[1]
+        state = decode_table(solve_row(solver, "f,generator.unit,0,", 1)[1][INITIAL_STATE_FILE])
+        assert state["stored_kwh"].null_count == len(state)
         with pytest.raises(InputError, match="stored_kwh is 45 in feeder f, above its 0 kWh"):
             solve_row(solver, "f,generator.unit,0,45", 2)
 

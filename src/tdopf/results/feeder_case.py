@@ -13,7 +13,13 @@ from tdopf.model.result import Columns, Tables
 from tdopf.model.result_tables import DERS, DEVICES
 from tdopf.model.switched_feeder import has_connections
 from tdopf.model.switching import SwitchStates, list_switch_states, switch_feeder
-from tdopf.results.head_measurement import compute_load_scale, estimate_der_outputs, scale_consuming_loads
+from tdopf.results.head_measurement import (
+    DerOutputs,
+    compute_load_scale,
+    estimate_der_outputs,
+    find_implausible_load_ratio,
+    scale_consuming_loads,
+)
 from tdopf.verification.power_flow import analyze_jacobian
 from tdopf.verification.sparse import SparsePattern
 
@@ -71,18 +77,13 @@ def prepare_switched_feeder(
     if shed_fraction > _LARGEST_MEASURED_SHED_FRACTION:
         warning = f"measured_p_mw is ignored, because the last result sheds {shed_fraction:.0%} of the load"
         return replace(case, live_state=replace(case.live_state or LiveState(), measurement_warning=warning))
-    der_kva, is_unknown = estimate_der_outputs(switched, case.conditions, overrides.columns)
+    outputs = estimate_der_outputs(switched, case.conditions, overrides.columns)
     bus_voltage_pu = np.nan_to_num(overrides.columns.get("bus_voltage_pu", 0.0)).item() or 1.0
-    scale = compute_load_scale(switched, case.conditions, der_kva, measured_mw, bus_voltage_pu, get_pattern())
-    scale, warning = scale and scale / (1 - shed_fraction), ""
-    if scale is None:
-        warning = (
-            f"measured_p_mw is ignored, because no load draws {measured_mw:g} MW while the DERs deliver "
-            f"{der_kva.real.sum() / 1e3:.4g} MW"
-        )
-    elif is_unknown.any():
-        names = _join_names(switched.circuit.ders.name[is_unknown])
-        warning = f"measured_p_mw takes {names} as idle, for lack of a last setpoint or their own measured_p_mw"
+    solution = compute_load_scale(switched, case.conditions, outputs.kva, measured_mw, bus_voltage_pu, get_pattern())
+    solution = solution and solution._replace(scale=solution.scale / (1 - shed_fraction))
+    ratio = solution and find_implausible_load_ratio(switched, case.conditions, solution)
+    scale = solution.scale if solution and not ratio else None
+    warning = _describe_measurement(switched, outputs, measured_mw, scale, ratio)
     state = (
         _find_disconnections(stored, switched, overrides, settings, scale)
         if case.live_state and scale
@@ -90,6 +91,26 @@ def prepare_switched_feeder(
     )
     state = replace(state or LiveState(), load_scale=scale, measurement_warning=warning)
     return FeederCase(switched, scale_consuming_loads(case.conditions, scale or 1.0), state)
+
+
+def _describe_measurement(
+    feeder: Feeder, outputs: DerOutputs, measured_mw: float, scale: float | None, load_ratio: float | None
+) -> str:
+    warnings, names = [], feeder.circuit.ders.name
+    if outputs.is_impossible.any():
+        warnings.append(f"measured_p_mw of {_join_names(names[outputs.is_impossible])} is ignored as beyond its rating")
+    if scale is None:
+        load = f"only {load_ratio:.3g} times the feeder's load" if load_ratio else "no load"
+        warnings.append(
+            f"measured_p_mw is ignored, because {load} draws {measured_mw:g} MW while the DERs deliver "
+            f"{outputs.kva.real.sum() / 1e3:.4g} MW"
+        )
+    elif outputs.is_unknown.any():
+        warnings.append(
+            f"measured_p_mw takes {_join_names(names[outputs.is_unknown])} as idle, for lack of a last setpoint or "
+            "their own measured_p_mw"
+        )
+    return "; ".join(warnings)
 
 
 def _find_disconnections(

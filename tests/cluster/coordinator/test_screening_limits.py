@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
+from tdopf.formats.forecast.case_forecast import resolve_result_forecast
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
@@ -27,7 +28,7 @@ def test_bus_of_a_compensator_keeps_the_lowered_voltage_limit(tmp_path):
     files = solve_grid(grid, forecast, process_count=1)
     runner = AsyncMock()
     runner._inputs.load_model.return_value = SimpleNamespace(header=grid.header)
-    runner._inputs.load_forecast.return_value = SimpleNamespace(forecast=forecast)
+    runner._inputs.load_result_forecast.return_value = resolve_result_forecast(index_grid(grid), forecast, None)
     runner._catalog.read_result_file.side_effect = lambda _, name: files[name]
     network = asyncio.run(ScreeningRunner._load_operating_point(runner, AsyncMock())).network
     assert network.generators.nominal_q_mvar[-1, 1] == 100
