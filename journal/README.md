@@ -242,6 +242,8 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Curtailed PV became load without secondary costs](bugs/measurement-ignores-curtailment.md)
 - [A head measurement in kW ordered 240 MW to be shed](bugs/measurement-in-kw-is-accepted.md)
 - [A correct measurement of reverse flow was ignored](bugs/reverse-flow-measurement-ignored.md)
+- [A unit below its minimum load held no reserve](bugs/starting-unit-holds-no-reserve.md)
+- [A reserve zone without a requirement had the price 0](bugs/zero-requirement-has-zero-price.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -1,7 +1,9 @@
 """Spinning reserve, from a grid's files to a verified result."""
 
+from dataclasses import replace
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -9,8 +11,12 @@ from tdopf.formats.matpower.reader import import_matpower, parse_matpower
 from tdopf.formats.matpower.writer import format_matpower
 from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import decode_table
+from tdopf.local.solve import solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.errors import InputError
+from tdopf.model.forecast import create_empty_forecast
+from tdopf.model.ramps import apply_ramp_limits
+from tdopf.model.transmission import UnitRange
 from tdopf.solver.interface import InfeasibleError
 from tests.support.two_bus_grid import CASE, parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
 
@@ -38,7 +44,7 @@ def test_cheap_generator_backs_off_to_hold_reserve(tmp_path, model):
     ("rows", "expected_mw", "expected_price"),
     [
         ("element,requirement_mw\nreserve.1,20", [0, 20, 0], 2),
-        ("element,requirement_mw\nreserve.*,0", [0, 0, 0], 0),
+        ("element,requirement_mw\nreserve.*,0", [0, 0, 0], None),
         ("element,reserve_max_mw\ngen.2,12", [28, 12, 0], 21),
         ("element,reserve_cost_per_mwh\ngen.2,40", [30, 10, 0], 40),
         ("element,p_mw\ngen.2,85", [15, 25, 0], 41),  # The headroom of both is used up, so gen.3 runs.
@@ -200,3 +206,14 @@ def test_unknown_member_of_a_structure_gets_a_warning(member):
 def test_forecast_still_ignores_columns_that_only_resemble_a_limit_or_an_offer(tmp_path):
     forecast = parse_rows(read_two_bus_grid(tmp_path), "element,scale,minute,max_temp,fuel_price\nbus.2,1,5,30,3")
     assert all(name in " ".join(forecast.warnings) for name in ("minute", "max_temp", "fuel_price"))
+
+
+def test_unit_that_ramps_toward_its_minimum_holds_reserve(tmp_path):
+    grid = read_two_bus_grid(tmp_path, FIELDS, {"generator_ramps": "element,ramp_mw\ngen.1,30\ngen.2,30\n"})
+    forecast = create_empty_forecast(grid.header)
+    generators = replace(forecast.transmission.generators, unit_ranges=(UnitRange(np.arange(2), 90.0, 105.0),))
+    forecast = replace(forecast, transmission=replace(forecast.transmission, generators=generators))
+    files = solve_grid(grid, forecast := apply_ramp_limits(forecast, grid.header, np.zeros(3)), process_count=1)
+    assert verify_result(grid, forecast, files).violations == ()
+    assert read_column(files, "generators", "p_mw") == approx([30, 30, 90])
+    assert read_column(files, "reserves", "reserve_mw") == approx([30, 10, 0])

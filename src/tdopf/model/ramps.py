@@ -11,7 +11,7 @@ from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unbalanced_generators
 from tdopf.model.transmission import Generators, TransmissionNetwork
-from tdopf.model.unit_ranges import limit_sum, list_unit_ranges
+from tdopf.model.unit_ranges import get_unit_capacity, limit_sum, list_unit_ranges
 from tdopf.model.voltage_changes import find_change_limits, remove_voltage_change_limits
 
 _LISTED_GENERATOR_COUNT = 8
@@ -120,7 +120,10 @@ def _move_to_unit_ranges(ramped: Generators, generators: Generators, model: Gene
             is_minimum_load = model_mw <= end_mw < 0
         if is_minimum_load:
             range_mw[:, rows], is_starting[rows], total_mw = nearest_mw, True, float(nearest_mw.sum())
-            unit_ranges[index] = replace(unit_ranges[index], p_min_mw=total_mw, p_max_mw=total_mw)
+            capacity_mw = get_unit_capacity(unit_ranges[index])
+            unit_ranges[index] = replace(
+                unit_ranges[index], p_min_mw=total_mw, p_max_mw=total_mw, capacity_mw=capacity_mw
+            )
         else:
             gap_mw = end_mw - nearest_mw.sum()
             range_mw[:, rows] = nearest_mw + np.sign(gap_mw) * limit_sum(reach_mw, abs(gap_mw))

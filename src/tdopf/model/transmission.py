@@ -4,7 +4,7 @@ An absent limit is an infinity. A forecast yields a modified copy of the network
 """
 
 from collections.abc import Sequence
-from dataclasses import MISSING, dataclass, fields, replace
+from dataclasses import MISSING, dataclass, field, fields, replace
 
 import numpy as np
 
@@ -57,6 +57,7 @@ class UnitRange:
     generator_index: IndexArray
     p_min_mw: float
     p_max_mw: float
+    capacity_mw: float | None = field(default=None, kw_only=True)  # Its maximum, while a start fixes its range.
 
 
 @dataclass(frozen=True, slots=True)
@@ -296,7 +297,5 @@ def isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
         Generators(
             index, buses.in_service, -limit, limit, -limit, limit, np.zeros((count, 3)), index[:0], empty, empty
         ),
-        Branches(
-            *(getattr(network.branches, field.name)[:0] for field in fields(Branches) if field.default is MISSING)
-        ),
+        Branches(*(getattr(network.branches, each.name)[:0] for each in fields(Branches) if each.default is MISSING)),
     )

@@ -23,6 +23,11 @@ def list_unit_ranges(generators: Generators, is_selected: BoolArray | None = Non
             yield UnitRange(rows, *np.clip(remainder_mw, *range_mw[:, rows].sum(axis=1)).tolist())
 
 
+def get_unit_capacity(unit: UnitRange) -> float:
+    """Return the MW that the output and the reserve of ``unit`` may reach together."""
+    return unit.p_max_mw if unit.capacity_mw is None else max(unit.capacity_mw, unit.p_max_mw)
+
+
 def limit_sum(values: FloatArray, total: float) -> FloatArray:
     """Scale the nonnegative ``values``, which can be infinite, down to a sum of ``total``."""
     if values.sum() <= (total := max(total, 0.0)):

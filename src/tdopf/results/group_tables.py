@@ -26,6 +26,9 @@ def build_reserve_tables(network: TransmissionNetwork, solution: TransmissionSol
     if (reserves := network.reserves) is None or (reserve_mw := solution.reserve_mw) is None:
         return {}
     price = solution.prices.reserve_price if solution.prices else np.full(len(reserves.names), np.nan)
+    # Without a requirement or an award, every price from 0 to the cheapest offer is valid.
+    is_empty = (reserves.requirement_mw == 0) & (reserves.is_member @ reserve_mw <= TOLERANCE_PU * network.base_mva)
+    zone_price = np.where(is_empty, np.nan, price)
     return {
         RESERVES.name: {
             "gen": np.arange(1, len(reserve_mw) + 1),
@@ -38,7 +41,7 @@ def build_reserve_tables(network: TransmissionNetwork, solution: TransmissionSol
             "requirement_mw": reserves.requirement_mw,
             "reserve_mw": reserves.is_member @ reserve_mw,
             "shortfall_mw": compute_shortfalls(reserves, reserve_mw, TOLERANCE_PU * network.base_mva),
-            "price_per_mwh": price,
+            "price_per_mwh": zone_price,
         },
     }
 

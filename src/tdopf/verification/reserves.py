@@ -7,6 +7,7 @@ from tdopf.model.reserves import get_reserve_capacity
 from tdopf.model.result import Columns
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import Reserves, TransmissionNetwork
+from tdopf.model.unit_ranges import get_unit_capacity
 from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings
 
 
@@ -46,6 +47,6 @@ def _check_awards(
         findings.check_bounds(names, quantity, reserve_mw, bounds, "MW", base=base, list_binding=False)
     for unit in generators.unit_ranges or ():
         rows = unit.generator_index
-        bounds_mw = None, np.array([max(unit.p_max_mw - p_mw[rows].sum(), 0.0)])
+        bounds_mw = None, np.array([max(get_unit_capacity(unit) - p_mw[rows].sum(), 0.0)])
         total_mw, name = reserve_mw[rows].sum(keepdims=True), Elements(rows[:1] + 1, "gen.")
         findings.check_bounds(name, "unit_reserve_headroom", total_mw, bounds_mw, "MW", base=base, list_binding=False)

@@ -14,7 +14,7 @@ from scipy import sparse
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.reserves import compute_zone_maxima, get_reserve_capacity, trim_free_awards
 from tdopf.model.transmission import Reserves, TransmissionNetwork
-from tdopf.model.unit_ranges import list_unit_ranges
+from tdopf.model.unit_ranges import get_unit_capacity, list_unit_ranges
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.family import (
     ConstraintFamily,
@@ -124,9 +124,10 @@ def build_reserve_families(network: TransmissionNetwork, model: Formulation) -> 
     base_mva, count = network.base_mva, len(network.generators.bus_index)
     requirement, capacity = reserves.requirement_mw / base_mva, get_reserve_capacity(network) / base_mva
     lowest = get_generator_entries(model, model.lower)[:count, 0]
+    ranges = tuple(replace(unit, p_max_mw=get_unit_capacity(unit)) for unit in network.generators.unit_ranges or ())
     units = [
         (unit.generator_index.astype(np.int64), unit.p_max_mw / base_mva)
-        for unit in list_unit_ranges(replace(network.generators, p_max_mw=capacity * base_mva))
+        for unit in list_unit_ranges(replace(network.generators, p_max_mw=capacity * base_mva, unit_ranges=ranges))
     ]
     # A zone's member with a negative offer gains from an award beyond the requirement.
     is_paying = (reserves.cost_per_mwh < 0) & (compute_zone_maxima(reserves, np.ones(len(requirement))) > 0)
