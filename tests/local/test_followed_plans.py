@@ -67,8 +67,11 @@ def list_peak_rows(scale, start, end):
 
 
 def test_generator_ramps_down_in_time(tmp_path):
-    grid = read_two_bus_grid(tmp_path, LOSSES, {"generator_ramps": "element,ramp_mw\ngen.1,5"})
-    results = run_closed_loop(grid, "p_mw", lambda index: [f",bus.2,{70 if index > 5 else 99}"], 8)
+    """With the default secondary costs, a setpoint ends a few kW beside its plan."""
+    (tmp_path / "case.m").write_text(f"{CASE} {LOSSES} mpc.gen(1, 9) = 150; mpc.gen(3, 8) = 0;")
+    (tmp_path / "ramps.csv").write_text("element,ramp_mw\ngen.1,5")
+    grid = read_grid_directory(write_grid_directory(tmp_path, "case.m", generator_ramps="ramps.csv", shortage={}))
+    results = run_closed_loop(grid, "p_mw", lambda index: [f",bus.2,{70 if index > 5 else 100}"], 8, range(12))
     assert read_column(results[5], "generators", "p_mw")[0] == pytest.approx(75.6, abs=0.5)  # With the losses.
 
 

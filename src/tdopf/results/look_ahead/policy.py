@@ -254,6 +254,7 @@ class _CaseWork(Generic[Result_co]):
             self._unplanned = error
 
     async def _apply_plan(self, applied: AppliedPlan) -> Candidate[Result_co]:
+        suspected: Candidate[Result_co] | None = None  # The last solution, of the terms before ``applied``.
         while True:
             case = await self._executor.compute(partial(self._planner.create_planned_case, applied))
             revise = partial(revise_terms, applied, case)
@@ -267,6 +268,10 @@ class _CaseWork(Generic[Result_co]):
             else:
                 if not (revised := revise(candidate.solution.solved)):
                     return candidate
+                if revised.is_final and suspected:
+                    await suspected.verify_result()
+                    return suspected
+                suspected = candidate
             applied = revised
 
     async def _solve_unplanned(self) -> Candidate[Result_co]:

@@ -12,7 +12,7 @@ from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.formulation import get_generator_entries
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
-from tdopf.solver.transmission.start import export_iterate, has_priced_amounts, import_iterate
+from tdopf.solver.transmission.start import export_iterate, find_largest_amount, has_priced_amounts, import_iterate
 
 _FORMAT_VERSION = 2
 
@@ -47,6 +47,13 @@ def is_warm_start_of(problem: MasterProblem, warm_start: bytes) -> bool:
 def has_stored_shortage(problem: MasterProblem, warm_start: bytes) -> bool:
     """Return whether ``warm_start`` is of this network, and sheds load or overloads a branch."""
     return is_warm_start_of(problem, warm_start) and has_priced_amounts(np.frombuffer(warm_start)[3:])
+
+
+def has_stored_amount(problem: MasterProblem, warm_start: bytes, key_block: int) -> bool:
+    """Return whether ``warm_start`` is of this network, and has a positive priced variable of ``key_block``."""
+    if not is_warm_start_of(problem, warm_start):
+        return False
+    return find_largest_amount(np.frombuffer(warm_start)[3:], key_block) > problem.options.primal_tolerance
 
 
 def start_feasible(

@@ -20,7 +20,7 @@ from tdopf.solver.plan.chains import Chain
 from tdopf.solver.plan.coupling import IntervalCoupling
 from tdopf.solver.plan.imbalances import add_imbalances
 from tdopf.solver.plan.joined_network import append_generators, join_networks
-from tdopf.solver.plan.margins import compute_energy_margin
+from tdopf.solver.plan.margins import compute_energy_margin, narrow_battery_ranges
 from tdopf.solver.plan.ramps import build_ramp_rows, resolve_ramps
 from tdopf.solver.plan.reduced_feeders import ReducedFeeders
 from tdopf.solver.plan.storage import build_storage_chain, compute_floors, compute_rated_power, resolve_energy_limits
@@ -154,7 +154,7 @@ class HorizonModel:
     def _limit_batteries(self, tables: list[Generators]) -> Batteries:
         """Return the batteries with the ranges that their generators and their feeders' statuses leave."""
         batteries, der, own = self.horizon.batteries, self._der_batteries, self._own_batteries
-        range_mw = np.array([batteries.p_min_mw, batteries.p_max_mw])
+        range_mw = narrow_battery_ranges(self.horizon, np.array([batteries.p_min_mw, batteries.p_max_mw]))
         range_mw[:, :, der] *= self.feeders.in_service[:, batteries.feeder_index[der]]
         for interval, table in enumerate(tables):
             own_mw = np.where(table.in_service, [table.p_min_mw, table.p_max_mw], 0.0)

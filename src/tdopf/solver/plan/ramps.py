@@ -81,8 +81,7 @@ def resolve_ramps(
 def build_ramp_rows(reach_pu: FloatArray, members_per_interval: int = 1) -> RowGroup:
     """Return the rows of ``reach_pu`` [(down, up), interval - 1, device], for the sums of each interval's members."""
     down, up = reach_pu.transpose(0, 2, 1)
-    pattern = np.tile(np.diff(np.eye(down.shape[1] + 1), axis=0), members_per_interval)
-    return RowGroup(pattern, np.ones((len(down), pattern.shape[1])), -down, up)
+    return RowGroup(False, np.ones((len(down), members_per_interval * (down.shape[1] + 1))), -down, up)
 
 
 def _get_output_range(generators: Generators) -> FloatArray:

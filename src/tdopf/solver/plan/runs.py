@@ -19,11 +19,17 @@ from tdopf.solver.master.security import SecurityPasses
 from tdopf.solver.master.security_fitting import cover_violations
 from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows, detach_rows
 from tdopf.solver.master.shortage import choose_shortage_weight
-from tdopf.solver.master.warm_start import decode_warm_start, encode_warm_start, has_stored_shortage, start_warm
+from tdopf.solver.master.warm_start import (
+    decode_warm_start,
+    encode_warm_start,
+    has_stored_amount,
+    has_stored_shortage,
+    start_warm,
+)
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
 from tdopf.solver.plan.horizon_model import HorizonModel
-from tdopf.solver.plan.imbalances import sum_imbalances
+from tdopf.solver.plan.imbalances import Imbalances
 from tdopf.solver.plan.schedule import sum_shed_load
 from tdopf.solver.plan.security import HorizonScreening
 from tdopf.solver.serial_pool import SerialPool
@@ -90,13 +96,6 @@ class Solution(NamedTuple):
         solution = build_solution(self.iterate.problem, self.iterate.master, np.empty(0), np.empty(0))
         return sum_shed_load(solution, self.model.interval_count)
 
-    def has_imbalance(self) -> bool:
-        """Return whether a later plan of similar intervals needs an elastic model too."""
-        point = self.iterate.point
-        excesses = [point.iterate.x[each.variables] for each, _ in point.constraints.list_families(InterfaceExcesses)]
-        has_excess = any((each > self.iterate.options.primal_tolerance).any() for each in excesses)
-        return has_excess or bool(sum_imbalances(point, self.model.interval_count).any())
-
     def has_final_passes(self) -> bool:
         """Return whether a screening can change this solution, and not only the next plan's rows."""
         return bool(self.passes and self.iterate.options.security.final_pass_limit)
@@ -139,6 +138,11 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
     warm_start, carried = detach_rows(inputs.warm_start, problem, task)
     passes, warm = SecurityPasses(task, options.security, carried) if task else None, None
     if start == Start.WARM and warm_start:
+        needs_slack = any(
+            has_stored_amount(problem, warm_start, each.key_block) for each in (Imbalances, InterfaceExcesses)
+        )
+        if needs_slack and not model.is_elastic:
+            return execute_run(inputs, start, HorizonModel(model.horizon, is_elastic=True), None)
         problem = problem.permit_shortage(model.shortage) if has_stored_shortage(problem, warm_start) else problem
         problem = passes.add_carried_rows(problem) if passes else problem
         warm = decode_warm_start(problem, warm_start)

@@ -70,10 +70,8 @@ class _PlanSolve:
         self._horizon, self._observer, self._iteration_budget = horizon, observer, iteration_budget
         self._near_count, self._path = crossing.count_near_intervals(horizon.duration_hours), SolvePath()
         self._state, self._reason = CrossingState(), ""  # The reason is that of the last failure.
-        self._was_elastic = False  # The last plan had an imbalance.
         if warm_start:
-            self._was_elastic = bool(warm_start[0])
-            self._state, warm_start = CrossingState.decode_state(warm_start[1:])
+            self._state, warm_start = CrossingState.decode_state(warm_start)
         self._inputs = RunInputs(options, security, warm_start, self._observe_iteration, self._path)
 
     def find_plan(self) -> Plan | PlanFailure:
@@ -107,8 +105,7 @@ class _PlanSolve:
             yield solution
             return
         if self._inputs.warm_start:
-            warm_model = HorizonModel(self._horizon, is_elastic=True) if self._was_elastic else model
-            solution = self._execute_run(Start.WARM, warm_model)
+            solution = self._execute_run(Start.WARM, model)
         yield (solution := solution or self._execute_run(Start.COLD, model))
         yield self._leave_surplus(solution) if solution else self._recover_from_failures(model)
 
@@ -119,7 +116,7 @@ class _PlanSolve:
         iterate, passes, state = (
             solution.iterate,
             solution.passes,
-            bytes([solution.has_imbalance()]) + self._state.encode_state(),
+            self._state.encode_state(),
         )
         if passes and solution.has_final_passes():
             passes.finish_run(iterate, solution.run._replace(observe=self._observe_pass))

@@ -30,14 +30,14 @@ class StorageChain(Chain):
     def linearize_rows(self, p_pu: FloatArray) -> tuple[Self, FloatArray]:
         """The rounded corner underestimates the room. Its curvature is negative, and the Hessian omits it."""
         floor, capacity = self.groups[FLOOR_GROUP], self.groups[CAPACITY_GROUP]
-        count = len(capacity.pattern)
+        count = capacity.lower.shape[1]
         charging = floor.coefficient[:, count:]
         difference = floor.coefficient[:, :count] - charging
         share = np.clip((p_pu[:, :count] + p_pu[:, count:]) / self.smoothing_pu, 0.0, 1.0)
         capacity = capacity._replace(coefficient=np.tile(charging + share * difference, 2))
         chain = replace(self, groups=(floor, capacity, *self.groups[CAPACITY_GROUP + 1 :]))
         values = chain.multiply_jacobian(p_pu)
-        values[:, count : 2 * count] -= (difference * share**2 * self.smoothing_pu / 2) @ capacity.pattern[:, :count].T
+        values[:, count : 2 * count] -= (difference * share**2 * self.smoothing_pu / 2).cumsum(axis=1)
         return chain, values
 
     def select_devices(self, is_selected: BoolArray) -> Self:
@@ -169,13 +169,12 @@ def build_storage_chain(
     ``batteries`` is the result of ``resolve_energy_limits``. A member's output is ``gain`` times the battery's.
     """
     count, unit_mwh = len(duration_hours), base_mva * duration_hours.mean()
-    pattern = np.tile(np.tri(count) * duration_hours / duration_hours.mean(), 2)
     factors = np.column_stack([1 / batteries.discharge_efficiency, batteries.charge_efficiency]) / gain[:, None]
-    coefficient = factors.repeat(count, axis=1)
+    coefficient = factors.repeat(count, axis=1) * np.tile(duration_hours / duration_hours.mean(), 2)
     idle_mwh = batteries.stored_mwh[:, None] - batteries.idle_mw[:, None] * duration_hours.cumsum()
     unlimited = np.full(idle_mwh.shape, np.inf)
-    floor = RowGroup(pattern, coefficient, -unlimited, (idle_mwh - batteries.floor_mwh.T) / unit_mwh)
-    capacity = RowGroup(pattern, coefficient, (idle_mwh - batteries.capacity_mwh.T) / unit_mwh, unlimited)
+    floor = RowGroup(True, coefficient, -unlimited, (idle_mwh - batteries.floor_mwh.T) / unit_mwh)
+    capacity = RowGroup(True, coefficient, (idle_mwh - batteries.capacity_mwh.T) / unit_mwh, unlimited)
     smoothing_pu = _SMOOTHING_FRACTION * gain * compute_rated_power(batteries) / base_mva
     return StorageChain(members, (floor, capacity), smoothing_pu[:, None])
 
