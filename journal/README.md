@@ -90,6 +90,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Outages without a power flow](decisions/outages-without-a-power-flow.md)
 - [Killing each command after each step](decisions/killed-commands.md)
 - [One deadline and one incumbent](decisions/one-deadline.md)
+- [A plan that the dispatch can follow](decisions/followable-plan.md)
 
 ### Models and files
 
@@ -244,6 +245,24 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A correct measurement of reverse flow was ignored](bugs/reverse-flow-measurement-ignored.md)
 - [A unit below its minimum load held no reserve](bugs/starting-unit-holds-no-reserve.md)
 - [A reserve zone without a requirement had the price 0](bugs/zero-requirement-has-zero-price.md)
+- [A battery's setpoint overshot its plan](bugs/battery-overshoots-plan.md)
+- [A small second battery made the large one run empty](bugs/duty-assigned-to-exhausted-unit.md)
+- [A battery never reached a later `min_stored_kwh`](bugs/later-floor-never-reached.md)
+- [A later `p_min_mw` that was out of reach made every plan infeasible](bugs/later-minimum-breaks-plan.md)
+- [The plan relied on tap moves that were never made](bugs/plan-assumes-unreachable-tap.md)
+- [The plan curtailed a cheap unit before its maximum fell](bugs/plan-curtails-before-derating.md)
+- [A case without its plan took a battery's wear costs for its whole offers](bugs/plan-fallback-empties-battery.md)
+- [The plan shortened the binding interval to the first offset](bugs/plan-ignores-grid-interval.md)
+- [The plan ignored `EffCurve`](bugs/plan-ignores-inverter-efficiency.md)
+- [A ramp-down made its own next plan infeasible](bugs/plan-lost-while-ramping-down.md)
+- [An advisory interval published 30,000 $/MWh for an offer of 50](bugs/plan-price-exceeds-cap.md)
+- [A plan's terms shed a feeder's load](bugs/plan-sheds-feeder-load.md)
+- [The plan started a unit with a fixed output at full power](bugs/plan-starts-fixed-unit-at-once.md)
+- [The plan ramped 0.025 MW too little for a feeder's peak](bugs/plan-underestimates-feeder-losses.md)
+- [A battery with a ramp limit made the whole plan infeasible](bugs/ramped-battery-breaks-plan.md)
+- [A battery that was too small for its duty cost the grid its plan](bugs/small-battery-breaks-plan.md)
+- [With `max_voltage_change_pu`, a plan's memory was quadratic in the buses](bugs/voltage-change-limit-exhausts-plan-memory.md)
+- [One `ramp_mw` of 0 made the plan fail](bugs/zero-ramp-disables-plan.md)
 
 ## Bugs found in 7f6e97a7
 
