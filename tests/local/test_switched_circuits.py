@@ -11,7 +11,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.result.decoding import decode_feeder_solution
-from tdopf.local.solve import solve_grid
+from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.conditions import get_device_names
 from tdopf.model.errors import InputError
@@ -158,3 +158,21 @@ def test_model_of_version_5_is_still_switched(tmp_path, rows):
     assert read_summary(files)["objective"] == pytest.approx(expected, rel=1e-5)
     with pytest.raises(InputError, match=r"node p\.2 without supply"):
         read_rows(tmp_path, earlier, "line.p2,false")
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        (["false", "false", None, None], [0, 0, 2, 2]),
+        ([",1", "false", None], [1, 0, 1]),
+        ([",0", "true", None], [0, 2, 0]),
+    ],
+)
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_fixed_capacitor_returns_after_its_in_service_row(tmp_path, is_slow, rows, expected):
+    write_csv(tmp_path / "held.csv", [{"feeder": "f", "element": "capacitor.c"}])
+    commands, settings = ("Edit CapControl.c deadtime=900", {}) if is_slow else ("", {"held_devices": "held.csv"})
+    grid = read_grid(tmp_path, CAPACITOR + commands, optimize_discrete_controls=True, **settings)
+    with LocalSolver(grid, 1) as solver:
+        results = [solver.solve_forecast(row and read_rows(tmp_path, grid, f"capacitor.c,{row}")) for row in rows]
+    assert [read_column(files, "devices", "setting")["capacitor.c"] for files in results] == expected

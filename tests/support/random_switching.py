@@ -27,6 +27,7 @@ New Load.x# phases=1 bus1=x#.1 kv=0.24 kw=20 kvar=5
     "ring cable": """\
 New Line.sw# bus1=@ bus2=n# switch=y
 New Load.n# bus1=n# kv=12.47 kw=200 kvar=50
+New Load.misrated# phases=1 bus1=n#.1 conn=delta kv=12.47 kw=5 model=2
 New Line.swring# bus1=n# bus2=a linecode=cable length=6 units=km
 """,
     "transferable lateral": """\

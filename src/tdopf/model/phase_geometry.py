@@ -21,6 +21,11 @@ def compute_port_phasors(port: IndexArray, voltage_pu: ComplexArray) -> ComplexA
     return np.append(voltage_pu, 0)[port] @ np.array([1, -1], np.complex128)
 
 
+def find_phase_numbers(nodes: Nodes) -> BoolArray:
+    """Mark the nodes 1 to 3 of each bus, which are phases by convention."""
+    return np.isin(np.strings.rpartition(nodes.name, b".")[2], [b"1", b"2", b"3"])
+
+
 def find_limited_phases(circuit: Circuit, node_count: int) -> BoolArray:
     """Mark the nodes that the voltage limits of ``circuit`` treat as phases, among the first ``node_count``."""
     limits = circuit.voltage_limits
@@ -97,7 +102,7 @@ class PhaseGeometry:
     def find_open_delta_phases(self, nodes: Nodes, loads: Loads) -> BoolArray:
         """Mark the nodes 1 to 3 that have no phase voltage, although a load is rated line to line between them."""
         ports = loads.port[loads.rated_voltage_pu.repeat(np.diff(loads.offset)) > _MAX_WYE_VOLTAGE_PU]
-        has_phase_number = np.append(np.isin(np.strings.rpartition(nodes.name, b".")[2], [b"1", b"2", b"3"]), False)
+        has_phase_number = np.append(find_phase_numbers(nodes), False)
         is_used = np.isin(np.arange(len(self._is_phase)), ports[has_phase_number[ports].all(axis=1)])
         return is_used & ~self._is_phase
 

@@ -17,7 +17,7 @@ from tdopf.model.grounding import (
     list_grounding_ports,
 )
 from tdopf.model.no_load import compute_no_load_voltages
-from tdopf.model.phase_geometry import PhaseGeometry
+from tdopf.model.phase_geometry import PhaseGeometry, find_phase_numbers
 from tdopf.model.sections import compute_coil_voltages, label_sections
 
 
@@ -57,6 +57,9 @@ def derive_voltage_limits(
     coil_voltage_pu = compute_coil_voltages(connections, section) / nodes.base_kv
     geometry = PhaseGeometry(nodes.bus_index, section, no_load_pu, mode_kv, coil_voltage_pu)
     is_on_phase = geometry.find_supplied_loads(loads, np.zeros_like(no_load_pu))
+    # A load that is rated line to line may still end at ground or a neutral.
+    is_neutral = ~np.append(find_phase_numbers(nodes), False)[loads.port[:, 1]]
+    is_on_phase |= geometry.get_phase_mask()[loads.port[:, 0]] & is_neutral
     is_supplied = is_on_phase | is_limited_load_port
     floating = FloatingPorts(loads, ders, is_supplied, mode_kv, lambda ports: compute_mode(grounding_ports, ports))
     limits = geometry.select_limits(floating.limited_ports, geometry.find_open_delta_phases(nodes, loads))

@@ -26,7 +26,7 @@ from tdopf.model.circuit_parts import join_connections, join_parts, list_bus_nam
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Switching
 from tdopf.model.grounding import find_floating_nodes, list_ground_ports
-from tdopf.model.phase_geometry import find_limited_phases
+from tdopf.model.phase_geometry import find_limited_phases, find_phase_numbers
 
 
 class SuppliedState(NamedTuple):
@@ -94,7 +94,7 @@ def _map_nodes(nodes: Nodes, network: EngineNetwork) -> NodeMap:
 
 def _find_phases(own: Circuit, nodes: Nodes, supplied: SuppliedState) -> BoolArray:
     """A node that leads to no load, DER or transformer is a phase if its number is 1, 2 or 3."""
-    is_phase = np.isin(np.strings.rpartition(nodes.name, b".")[2], [b"1", b"2", b"3"])
+    is_phase = find_phase_numbers(nodes)
     is_phase[: len(own.nodes.name)] = False
     pairs = zip(nodes.name.tolist(), is_phase.tolist(), strict=True)
     return np.array([supplied.is_phase_by_node.get(*pair) for pair in pairs]) | find_limited_phases(own, len(is_phase))
