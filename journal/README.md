@@ -91,6 +91,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Killing each command after each step](decisions/killed-commands.md)
 - [One deadline and one incumbent](decisions/one-deadline.md)
 - [A plan that the dispatch can follow](decisions/followable-plan.md)
+- [Switching by a forecast equals importing the model in that state](decisions/switched-circuits.md)
 
 ### Models and files
 
@@ -263,6 +264,17 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A battery that was too small for its duty cost the grid its plan](bugs/small-battery-breaks-plan.md)
 - [With `max_voltage_change_pu`, a plan's memory was quadratic in the buses](bugs/voltage-change-limit-exhausts-plan-memory.md)
 - [One `ramp_mw` of 0 made the plan fail](bugs/zero-ramp-disables-plan.md)
+- [A section that a forecast energised had no voltage limits](bugs/closed-section-has-no-voltage-limits.md)
+- [A regulator behind an open switch was imported at its highest tap](bugs/de-energised-regulator-at-highest-tap.md)
+- [Closing a tie omitted the charging of a cable that is open at its far end](bugs/energised-cable-lacks-charging.md)
+- [The exported script gave wrong per-unit voltages behind a closed tie](bugs/export-lacks-voltage-bases.md)
+- [One interval's outage of a fixed capacitor lasted for ever](bugs/held-capacitor-outage-persists.md)
+- [An islanded feeder ignored its switch rows](bugs/islanded-feeder-ignores-transfer.md)
+- [A transformer behind an open switch made a three-wire feeder infeasible](bugs/open-grounding-bank-adds-limits.md)
+- [One blown fuse before a three-phase transformer failed the whole grid](bugs/open-phase-before-transformer.md)
+- [The observed tap of a regulator on winding 1 had no effect](bugs/regulator-on-first-winding.md)
+- [A three-phase switch could not be opened if the neutral stayed connected](bugs/switch-with-solid-neutral-refused.md)
+- [A section that a forecast energised got wrong voltage bases](bugs/transferred-section-gets-wrong-base.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -35,3 +35,17 @@ which a model that opens the fuse's line also gets. So from model format 5 each 
 **Cost.** Each model version stores its whole bundle, even if only one feeder changed.
 
 **Test.** `tests/service/test_reimport.py`.
+
+## Refusing what cannot be imported again
+
+A health warning still let misread models publish wrong setpoints, so two of those decisions are reversed for a model of an earlier format than the release's:
+
+- New cases get 409 if the model has no bundle, once `grid add` is possible, or if the new importer refuses its bundle. A failure of the cluster during the import refuses nothing.
+- The new model replaces it even if it refuses the latest forecast. That forecast gets an error that names its row, which is better than a result from a misread model.
+
+**Cost.** Such a grid publishes nothing until `grid add`. A model with a bundle is still used between the last host's upgrade and the end of its import. If the gateway that holds a refusal stops, it is used
+until another has repeated the import.
+
+**Test.** `test_stored_directory_serves_its_results_and_solves_new_cases` and `tests/service/test_reimport.py` replace the expected failure on a misread CGMES equivalent.
+Three hosts of b9ffad89 were also upgraded one at a time, with two grids that published after each step. Within 8 s of the last, one had a new model, whose draw went from 0.73 to -0.72 Mvar
+[with a cable's charging](energised-cable-lacks-charging.md), and its first case still replayed. The other, with a negative `ramp_10`, got 409 until it was corrected and added again.
