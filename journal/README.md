@@ -275,6 +275,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The observed tap of a regulator on winding 1 had no effect](bugs/regulator-on-first-winding.md)
 - [A three-phase switch could not be opened if the neutral stayed connected](bugs/switch-with-solid-neutral-refused.md)
 - [A section that a forecast energised got wrong voltage bases](bugs/transferred-section-gets-wrong-base.md)
+- [An interrupted restoration replaced a token, and nothing said so](bugs/interrupted-restore-hides-new-token.md)
 
 ## Bugs found in 7f6e97a7
 

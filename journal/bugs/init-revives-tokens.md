@@ -13,7 +13,9 @@ setup has no new step. Each gateway, and `status` in its own directory, then fil
 | The first `status` installs the tokens of the administrator's directory, once | That directory is part of the same output, and is restored with it |
 | Omit the file | Every reader of it needs a second path, and the operator's edit needs all three fields |
 
-**Limits.** Directories that an earlier release's `init` wrote hold tokens, and cannot be told from ones in which the operator has put tokens on purpose. Empty those
-tokens in any kept copy. `cluster up` still writes its tokens at once, because it makes no copy.
+**Earlier directories.** Those that `init` wrote before directory version 5 hold tokens. They were first left alone, because an operator may have put tokens there on purpose. That was the wrong side to err on: a supervisor now
+empties the tokens of such a directory if it has never run. The cost is that a cluster that an earlier release initialized, and only this one starts, gets new tokens.
 
-**Tests.** The last of `tests/service/test_tokens_after_loss.py`, and `tests/cluster/supervisor/test_status_tokens.py`.
+**Limits.** A directory of 09ab128 or earlier is recognized only on a replica's host. `cluster up` still writes its tokens at once, because it makes no copy.
+
+**Tests.** The last two of `tests/service/test_tokens_after_loss.py`, and `tests/cluster/supervisor/test_status_tokens.py`.

@@ -137,6 +137,13 @@ def test_abandoned_writes_leave_the_next_grid_of_that_name_unchanged(client, gri
     assert client.get_grid(grid).policy.is_priority
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the client knows the state that it was based on")
+def test_delayed_submission_without_a_tag_leaves_the_next_grid_unchanged(client, http, grid, add_again, hold_write):
+    hold_write(add_again)
+    http.put(f"/v1/grids/{grid}/forecasts/{format_interval(9)}", content=encode_forecast())
+    assert client.list_cases(grid) == []
+
+
 def test_abandoned_overwrites_yield_to_later_writes(client, grid, tmp_path, abandon_write):
     with abandon_write(lambda: client.delete_grid(grid)):
         client.submit_forecast(grid, encode_forecast(), format_interval(0))

@@ -163,8 +163,13 @@ async def test_change_of_one_token_writes_a_small_part_of_the_record_once_every_
             await add_tokens(gateway, *names)
         assert list((await read_named_tokens(gateway.context.etcd)).parts) == [keys.NAMED_TOKENS]
         await add_tokens(gateway, "migrated")
-        assert await count_written_bytes(add_tokens(gateway, "added")) < 4000
-        assert await count_written_bytes(gateway.access.revoke_named_tokens([names[0]])) < 8000
+        assert await count_written_bytes(add_tokens(gateway, "added")) < 16_000
+        assert await count_written_bytes(gateway.access.revoke_named_tokens([names[0]])) < 24_000
+        known = await read_named_tokens(gateway.context.etcd)
+        await gateway.access.revoke_named_tokens(names[2:5])
+        current = await read_named_tokens(gateway.context.etcd, known)
+        assert current == await read_named_tokens(gateway.context.etcd)
+        assert 1 < sum(part is not known.parts.get(key) for key, part in current.parts.items()) <= 7
         async with run_access_control(cluster, "other", is_paused=True) as other:
             assert other.access.named_tokens.record == gateway.access.named_tokens.record
             assert await get_statuses(other, *names[:2], "migrated", "added") == [401, 200, 200, 200]

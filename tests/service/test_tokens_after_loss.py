@@ -1,12 +1,15 @@
+import re
 import shutil
 import time
 from functools import partial
 from unittest.mock import patch
 
 import pytest
+from msgspec import json
 
 from tdopf.client import Client
 from tdopf.cluster.catalog.evidence import read_current_marks
+from tdopf.cluster.config.directory import generate_tokens
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.cluster.runtime.token_replacement import SET_TOKEN_REPLACEMENT
@@ -170,3 +173,19 @@ def test_initial_token_stays_revoked_after_a_rebuild_from_the_directories_of_ini
         cluster.wait_until_ready()
         wait_until(lambda: read_status(cluster, cluster.get_status().token) == 200)
         assert read_status(cluster, cluster.tokens.read) == 401
+
+
+def test_tokens_that_an_earlier_release_wrote_with_init_are_not_used(tmp_path):
+    def downgrade_and_start_host(cluster, name):
+        directory = cluster.get_host(name).directory
+        directory.tokens_path.write_bytes(json.encode(tokens))
+        for path in (directory.config_path, directory.adopted_config_path):
+            path.write_text(re.sub(r"format_version = \d+", "format_version = 4", path.read_text()))
+        start_host(cluster, name)
+
+    start_host, tokens = RunningDeployment.start_host, generate_tokens()
+    with (
+        patch.object(RunningDeployment, "start_host", downgrade_and_start_host),
+        start_deployment(tmp_path, "abcd", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster,
+    ):
+        assert [read_status(cluster, token) for token in (tokens.admin, cluster.tokens.admin)] == [401, 200]

@@ -13,6 +13,7 @@ from tdopf.cluster.catalog.evidence import (
 )
 from tdopf.cluster.catalog.named_tokens import (
     NamedTokens,
+    StoredNamedTokens,
     encode_generation,
     read_named_tokens,
     read_replica_named_tokens,
@@ -37,6 +38,7 @@ class NamedTokenCopy:
         self.min_generation = 0  # The highest counter that it has seen on the storage nodes.
         self._principals: dict[str, Principal] = {}  # By digest, for those of ``record`` that have been presented.
         self._etcd_generation = self._mod_revision = 0  # As of the newest read of etcd.
+        self._stored: StoredNamedTokens | None = None  # Any earlier read, whose unchanged buckets the next one reuses.
 
     def find_principal(self, token: str) -> Principal | None:
         digest = compute_token_digest(token)
@@ -56,9 +58,9 @@ class NamedTokenCopy:
         """Take a linearizable read of ``keys.NAMED_TOKEN_GENERATION``, and read the record if that has changed."""
         value, mod_revision = (generation_item.value, generation_item.mod_revision) if generation_item else (b"", 0)
         if value != encode_generation(self._etcd_generation):
-            record, _, mod_revision = await read_named_tokens(self._context.etcd)
-            self._adopt_record(record)
-            self._etcd_generation = record.generation
+            stored = await self._read_record()
+            self._adopt_record(stored.record)
+            self._etcd_generation, mod_revision = stored.record.generation, stored.mod_revision
         self._mod_revision = mod_revision
 
     async def follow_replicas(self, counter: int | None) -> None:
@@ -73,7 +75,7 @@ class NamedTokenCopy:
     async def store_missing_state(self, counter: int) -> int:
         """Give etcd a record that it has lost, raise the storage nodes' ``counter`` to etcd's, and return it."""
         if self._etcd_generation < self.record.generation:
-            stored = await read_named_tokens(self._context.etcd)
+            stored = await self._read_record()
             self._adopt_record(stored.record)
             if stored.record.generation < self.record.generation:
                 await write_named_tokens(self._context, self.record, stored)
@@ -83,15 +85,14 @@ class NamedTokenCopy:
 
     async def update_record(self, transition: Callable[[NamedTokens], NamedTokens]) -> None:
         """Return once etcd and the storage nodes record the effect of ``transition``, which must be idempotent."""
-        etcd, blobs = self._context.etcd, self._context.blobs
+        blobs = self._context.blobs
         if (counters := await read_min_token_generations(blobs, DEFAULT_TIMEOUT)) is None:
             raise StorageUnavailableError("no majority of the storage nodes confirms that the named tokens are current")
         min_generation = max(counters.get(NAMED_SCOPE, 0), self.min_generation, self.record.generation)
         while True:
-            stored = await read_named_tokens(etcd)
-            if (
-                record := stored.record
-            ).generation < min_generation:  # A newer generation would hide the loss of a revocation.
+            stored = await self._read_record()
+            record = stored.record
+            if record.generation < min_generation:  # A newer generation would hide the loss of a revocation.
                 raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
             if (updated := transition(record)) == record:
                 break
@@ -105,6 +106,10 @@ class NamedTokenCopy:
                 break
         self._adopt_record(record)
         await advance_counter(blobs, format_token_counter(NAMED_SCOPE), record.generation)
+
+    async def _read_record(self) -> StoredNamedTokens:
+        self._stored = await read_named_tokens(self._context.etcd, self._stored)
+        return self._stored
 
     def _adopt_record(self, record: NamedTokens) -> None:
         """After a rebuild, a later record can have the lower generation, so the revocations of any record apply."""

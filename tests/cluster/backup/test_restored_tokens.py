@@ -9,7 +9,7 @@ import pytest
 from tdopf.api.errors import AccessDeniedError
 from tdopf.client import Client
 from tdopf.cluster.catalog.named_tokens import read_named_tokens, recover_named_tokens
-from tdopf.cluster.catalog.tokens import apply_revocations, read_replica_rotations
+from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, read_replica_rotations
 from tdopf.cluster.runtime import clock_exchange
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from testbed.service import format_interval, publish_forecast, run_tdopf, write_grid
@@ -44,6 +44,26 @@ def test_restored_rows_are_merged_and_an_omitted_token_does_not_return_after_a_l
         for token in tokens:
             with Client(target.urls, token) as operator, pytest.raises(AccessDeniedError, match="not valid"):
                 operator.list_contributions("main", format_interval(1))
+
+
+def test_replacement_of_a_token_is_reported_before_it_takes_effect(tmp_path, caplog):
+    async def interrupt_replacement(context):
+        transact = context.etcd.transact
+
+        async def transact_and_interrupt(comparisons, *arguments, **options):
+            result = await transact(comparisons, *arguments, **options)
+            if comparisons:
+                raise InterruptedError
+            return result
+
+        with patch.object(context.etcd, "transact", transact_and_interrupt), pytest.raises(InterruptedError):
+            await apply_revocations(context, revocations)
+        assert await apply_revocations(context, revocations) == ()
+
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        revocations = {compute_token_digest(cluster.tokens.submit): 0.0}
+        cluster.run(interrupt_replacement)
+    assert caplog.text.count("replacing the revoked") == caplog.text.count("the revoked submit token") == 1
 
 
 def test_commands_date_their_records_without_a_majority_of_clocks(tmp_path):

@@ -106,6 +106,13 @@ def test_file_in_a_readable_directory_is_imported(tmp_path, commands, data_roots
     assert_imported_from_bundle(directory)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="public models redirect to outside scripts")
+def test_model_cannot_open_another_directory_through_one_of_its_scripts(tmp_path):
+    directory = write_grid(tmp_path, "Redirect ../private/codes.dss\nNew XYCurve.c npts=2 csvfile=../private/curve.csv")
+    (tmp_path / "private" / "codes.dss").write_text("New LineCode.c\n")
+    assert_refused(directory, "private")
+
+
 def test_missing_root_is_refused(tmp_path):
     with pytest.raises(InputError, match=r"grid\.toml: data_roots: file '\.\./profiles' was not found"):
         read_grid_definition(write_grid(tmp_path, data_roots=["../profiles"]))

@@ -24,6 +24,7 @@ TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation
 NAMED_TOKEN_ROOT = ROOT + "named-tokens/"
 NAMED_TOKENS = NAMED_TOKEN_ROOT + "record"  # NamedTokens: the generation, and before directory version 6 every token
 NAMED_TOKEN_BUCKETS = NAMED_TOKEN_ROOT + "buckets/"  # {index}: NamedTokens, with the digests and names of that hash
+NAMED_TOKEN_INDEX = NAMED_TOKEN_ROOT + "index"  # The digest of each bucket
 NAMED_TOKEN_GENERATION = NAMED_TOKEN_ROOT + "generation"  # The record's generation, which is written with it
 CHANGES = ROOT + "changes/"  # {change ID}: ChangeRecord
 CANCELLED_REQUESTS = ROOT + "cancelled-requests/"  # {request ID}: exists, under a lease, once it is cancelled

@@ -1,10 +1,13 @@
 """The named tokens. They form one record, which has a generation and a counter like the rotation of a scope.
 
 The record is too large to read for every request, so a second key repeats its generation. It is also too large to write
-for every change, so it is stored in hash buckets, and a transaction writes only those that change.
+for every change, so it is stored in hash buckets, and a transaction writes only those that change. An index
+of their digests lets a gateway read only those.
 See journal/decisions/named-tokens.md.
 """
 
+import hashlib
+import logging
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -43,8 +46,10 @@ from tdopf.cluster.runtime.clock_exchange import measure_timestamp
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
 
+logger = logging.getLogger(__name__)
+
 MAX_RECORD_BYTES = 4 << 20  # Half of etcd's largest request, which leaves space to revoke every token.
-_BUCKET_COUNT = 1024  # etcd accepts 4,096 operations in a transaction.
+_BUCKET_COUNT = 256  # Each change writes the index of 26 bytes for each, and a bucket of up to 16 KiB.
 _RECORD_READ = Get(keys.NAMED_TOKEN_ROOT, get_prefix_end(keys.NAMED_TOKEN_ROOT))
 
 
@@ -76,9 +81,14 @@ class NamedTokens(Struct, frozen=True):
         return self.omitted_tokens | self.tokens
 
 
+class _BucketIndex(Struct):
+    digests: dict[str, str]
+
+
 class StoredNamedTokens(NamedTuple):
     record: NamedTokens
     parts: dict[str, NamedTokens]  # By key.
+    digests: dict[str, str]  # Of each stored bucket, by the end of its key.
     mod_revision: int  # Of ``keys.NAMED_TOKEN_GENERATION``; 0 if it is absent.
 
 
@@ -136,14 +146,36 @@ def encode_generation(generation: int) -> bytes:
     return b"%d" % generation if generation else b""
 
 
-async def read_named_tokens(etcd: EtcdClient) -> StoredNamedTokens:
-    return _decode_parts((await etcd.transact([], [_RECORD_READ])).reads[0])
+async def read_named_tokens(etcd: EtcdClient, known: StoredNamedTokens | None = None) -> StoredNamedTokens:
+    """With the result of an earlier call as ``known``, read only the buckets that have changed since."""
+    if known and known.digests and (index_item := await etcd.get(keys.NAMED_TOKEN_INDEX)):
+        digests = decode_token_record(index_item, _BucketIndex).digests
+        kept = {name: digest for name, digest in digests.items() if known.digests.get(name) == digest}
+        read_keys = [keys.NAMED_TOKEN_BUCKETS + name for name in digests.keys() - kept.keys()]
+        read_keys += [keys.NAMED_TOKENS, keys.NAMED_TOKEN_GENERATION, keys.NAMED_TOKEN_INDEX]
+        items = [item for items in (await etcd.transact([], list(map(Get, read_keys)))).reads for item in items]
+        if index_item in items:  # Otherwise a write has come between the two reads.
+            return _decode_parts(
+                items, {name: (known.parts[keys.NAMED_TOKEN_BUCKETS + name], kept[name]) for name in kept}
+            )
+    return _decode_parts((await etcd.transact([], [_RECORD_READ])).reads[0], {})
 
 
-def _decode_parts(items: Iterable[KeyValue]) -> StoredNamedTokens:
-    items_by_key = {item.key: item for item in items}
+def _compute_bucket_digests(values: Iterable[KeyValue | Put]) -> dict[str, str]:
+    return {
+        each.key.removeprefix(keys.NAMED_TOKEN_BUCKETS): hashlib.blake2b(each.value, digest_size=8).hexdigest()
+        for each in values
+        if each.key.startswith(keys.NAMED_TOKEN_BUCKETS)
+    }
+
+
+def _decode_parts(items: Iterable[KeyValue], kept_buckets: Mapping[str, tuple[NamedTokens, str]]) -> StoredNamedTokens:
+    items_by_key = {item.key: item for item in items if item.key != keys.NAMED_TOKEN_INDEX}
     generation_item = items_by_key.pop(keys.NAMED_TOKEN_GENERATION, None)
     parts = {key: decode_token_record(item, NamedTokens) for key, item in items_by_key.items()}
+    digests = _compute_bucket_digests(items_by_key.values())
+    for name, (part, digest) in kept_buckets.items():
+        parts[keys.NAMED_TOKEN_BUCKETS + name], digests[name] = part, digest
     record = NamedTokens(
         parts[keys.NAMED_TOKENS].generation if keys.NAMED_TOKENS in parts else 0,
         {digest: token for part in parts.values() for digest, token in part.tokens.items()},
@@ -151,7 +183,7 @@ def _decode_parts(items: Iterable[KeyValue]) -> StoredNamedTokens:
         frozenset(name for part in parts.values() for name in part.revoked_names),
         {digest: token for part in parts.values() for digest, token in part.omitted_tokens.items()},
     )
-    return StoredNamedTokens(record, parts, generation_item.mod_revision if generation_item else 0)
+    return StoredNamedTokens(record, parts, digests, generation_item.mod_revision if generation_item else 0)
 
 
 def _split_record(record: NamedTokens) -> dict[str, NamedTokens]:
@@ -164,7 +196,7 @@ def _split_record(record: NamedTokens) -> dict[str, NamedTokens]:
     fields = record.tokens, record.revoked_digests, record.revoked_names, record.omitted_tokens
     valid, revoked, names, omitted = map(group_by_bucket, fields)
     return {keys.NAMED_TOKENS: NamedTokens(record.generation)} | {
-        f"{keys.NAMED_TOKEN_BUCKETS}{index:04d}": NamedTokens(
+        f"{keys.NAMED_TOKEN_BUCKETS}{index:03d}": NamedTokens(
             tokens={digest: record.tokens[digest] for digest in valid[index]},
             revoked_digests=frozenset(revoked[index]),
             revoked_names=frozenset(names[index]),
@@ -185,8 +217,14 @@ async def write_named_tokens(context: ClusterContext, record: NamedTokens, store
     """Replace ``stored`` with ``record`` if it is still current. A host of directory version 5 reads no bucket."""
     parts = _split_record(record) if context.directory.have_hosts_reached(6) else {keys.NAMED_TOKENS: record}
     writes: list[Operation] = [Put(keys.NAMED_TOKEN_GENERATION, encode_generation(record.generation))]
-    writes += [create_record_put(key, part) for key, part in parts.items() if part != stored.parts.get(key)]
-    writes += map(Delete, stored.parts.keys() - parts.keys())
+    puts = [create_record_put(key, part) for key, part in parts.items() if part != stored.parts.get(key)]
+    digests = {name: digest for name, digest in stored.digests.items() if keys.NAMED_TOKEN_BUCKETS + name in parts}
+    index = _BucketIndex(digests | _compute_bucket_digests(puts))
+    writes += [
+        *puts,
+        create_record_put(keys.NAMED_TOKEN_INDEX, index),
+        *map(Delete, stored.parts.keys() - parts.keys()),
+    ]
     condition = Compare.mod_revision(keys.NAMED_TOKEN_GENERATION, stored.mod_revision)
     return (await context.etcd.transact([condition], writes)).succeeded
 
@@ -196,7 +234,7 @@ async def read_replica_named_tokens(context: ClusterContext) -> list[NamedTokens
     records = []
     for items in await read_replica_items(context, _RECORD_READ):
         with suppress(EtcdUnavailableError):
-            records.append(_decode_parts(items).record)
+            records.append(_decode_parts(items, {}).record)
     return records
 
 
@@ -220,7 +258,9 @@ async def recover_named_tokens(
         updated = transition(updated) if transition else updated
         if updated == current and not is_outdated:
             return has_revoked
-        has_revoked |= is_outdated and (bool(current.tokens) or current.generation < counter)
+        if is_outdated and (current.tokens or current.generation < counter) and not has_revoked:
+            has_revoked = True  # The warning precedes the write, which a repetition would not notice.
+            logger.warning("every named token was revoked, because etcd may have lost a revocation; create them again")
         written = replace(updated, generation=compute_next_generation(current.generation, now, counter))
         await write_named_tokens(context, written, stored)
     with suppress(StorageUnavailableError):  # The gateways retry this.

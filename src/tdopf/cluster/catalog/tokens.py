@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import logging
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from typing import TypeVar
@@ -23,6 +24,8 @@ from tdopf.cluster.runtime.clock_exchange import measure_timestamp
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageUnavailableError
 from tdopf.filesystem.durability import write_durably
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -239,6 +242,12 @@ async def apply_revocations(
         ]
         if not writes:
             break
+        for scope, token in new_tokens.items():
+            # A repetition of an interrupted call could not tell this replacement from an earlier rotation.
+            if updated[scope].token == token != rotations[scope].token and scope not in replaced_scopes:
+                logger.warning(
+                    "replacing the revoked %s token; `tdopf cluster status --json` prints the new one", scope
+                )
         revisions = {keys.TOKENS + scope: 0 for scope in new_tokens} | {item.key: item.mod_revision for item in items}
         await context.etcd.transact([Compare.mod_revision(*each) for each in revisions.items()], writes)
     scopes = tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)

@@ -182,7 +182,7 @@ class ClusterDirectory:
         self.check_format_version()
         with suppress(InputError, FileNotFoundError):  # No release opens a directory with such a file.
             edited = self.read_edited_config()
-            if msgspec.toml.decode(self.config_path.read_bytes()).get("format_version") != DIRECTORY_FORMAT_VERSION:
+            if read_format_version(self.config_path) != DIRECTORY_FORMAT_VERSION:
                 write_durably(self.config_path, _encode_config(edited))
 
     def read_common_format_version(self) -> int:
@@ -257,6 +257,11 @@ def _read_config_file(path: Path) -> ClusterConfig:
         _drop_removed_settings(config.settings.get("coordinator", {}))
     _validate_config(path, config)
     return config
+
+
+def read_format_version(path: Path) -> int:
+    with _report_file_errors(path):
+        return _pop_format_version(path, msgspec.toml.decode(path.read_bytes()))
 
 
 def _pop_format_version(path: Path, fields: dict[str, Any]) -> int:

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from tdopf.cluster.config.certificates import create_authority, issue_certificate
-from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens
+from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens, read_format_version
 from tdopf.cluster.config.schema import ClusterConfig, Role
 from tdopf.filesystem.durability import TEMPORARY_SUFFIX, create_directory, write_durably
 from tdopf.model.errors import InputError
@@ -27,6 +27,18 @@ def initialize_deployment(authority: ClusterDirectory, config: ClusterConfig) ->
     paths = [provision_host(authority, config, host.name, tokens, is_new_cluster=True) for host in config.hosts]
     authority.write_config(config)
     return paths
+
+
+def clear_initial_tokens(directory: ClusterDirectory) -> None:
+    """Empty the tokens that ``cluster init`` wrote before directory version 5, if ``directory`` has never run.
+
+    It may be a kept copy, whose tokens were revoked long ago. A rebuild from saved files has none of these marks.
+    """
+    is_provisioned = directory.has_adopted_config() or any(directory.nodes_directory.glob("*/bootstrap-allowed"))
+    has_run = directory.lock_path.exists() or any(directory.nodes_directory.glob("*/data"))
+    path = directory.adopted_config_path if directory.has_adopted_config() else directory.config_path
+    if is_provisioned and not has_run and len(directory.read_config().hosts) > 1 and read_format_version(path) < 5:
+        write_durably(directory.tokens_path, msgspec.json.encode(Tokens("", "", "")))
 
 
 def get_host_directory(authority: ClusterDirectory, host_name: str) -> ClusterDirectory:

@@ -17,6 +17,7 @@ from pathlib import Path
 import psutil
 
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.provisioning import clear_initial_tokens
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
@@ -52,6 +53,7 @@ def run_supervisor(directory: ClusterDirectory) -> None:
             await Supervisor(context).run()
 
     directory.read_config().get_host(directory.read_host_name())
+    clear_initial_tokens(directory)
     with lock_directory(directory):
         directory.upgrade_format_version()
         ensure_cache_home(directory.path)

@@ -362,19 +362,18 @@ async def _call_node_supervisor(context: ClusterContext, method: Method[str, Non
 
 
 async def _replace_saved_tokens(context: ClusterContext, min_generations: Mapping[str, float]) -> None:
-    if await recover_named_tokens(context, min_generations.get(NAMED_SCOPE, 0)):
-        logger.warning("every named token was revoked, because etcd may have lost a revocation; create them again")
+    await recover_named_tokens(context, min_generations.get(NAMED_SCOPE, 0))
     if not (scopes := await list_outdated_scopes(context, min_generations)):
         return
     addresses = [host.address for host in context.config.hosts]
     replies = await context.rpc.gather_replies(addresses, GET_FILE_TOKENS, None, _COMMAND_TIMEOUT_SECONDS)
     tokens = {getattr(file_tokens, scope) for file_tokens in (context.tokens, *replies.values()) for scope in scopes}
-    await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0), scopes)
-    logger.warning(
+    logger.warning(  # Before the write, which a repetition might not notice.
         "these tokens were replaced, because etcd may have lost their revocation: %s; "
         "give the clients the new ones, which `tdopf cluster status --json` prints",
         ", ".join(scopes),
     )
+    await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0), scopes)
 
 
 async def _fetch_file_tokens(context: ClusterContext) -> Tokens:
