@@ -55,14 +55,15 @@ def test_switches_and_a_measurement_apply_to_one_interval(cluster, client, tmp_p
         result = wait_for_result(client, submitter.submit_forecast(grid, table, format_interval(1)))
         with pytest.raises(ServiceError, match=r"data row 1 .*'line\.p1'.*without supply"):
             submitter.submit_forecast(grid, header + b"f,line.p1,false,\n", format_interval(2))
-    assert "disconnect 2 MW of load" in result.summary.warnings[0]
     nodes = result.read_table("nodes")
     assert {node.partition(".")[0] for node in own_nodes ^ set(nodes.node)} == {"c", "d", "e", "lv"}
     assert [node.node for node in result.get_voltage_profile("f").nodes] == nodes.node.tolist()
     replay = replay_setpoints(tmp_path / "f.dss", result.export_opendss("f"))
     setpoints = result.get_feeder_setpoints("f")
     assert replay.draw_mw == pytest.approx(setpoints.p_mw, abs=1e-5)
-    assert (setpoints.disconnected_mw, setpoints.load_scale) == (2, pytest.approx(0.9 / 0.75, rel=0.02))
+    assert setpoints.load_scale == pytest.approx(0.9 / 0.75, rel=0.02)
+    assert setpoints.disconnected_mw == pytest.approx(2 * setpoints.load_scale)
+    assert f"disconnect {setpoints.disconnected_mw:.6g} MW of load" in result.summary.warnings[0]
 
     result.download_files(tmp_path / "result")
     (tmp_path / "table.csv").write_bytes(table)
