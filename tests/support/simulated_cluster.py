@@ -133,6 +133,7 @@ def replace_numerics(monkeypatch):
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
     monkeypatch.setattr(lifecycle, "Formulation", lambda *_: None)
     monkeypatch.setattr(lifecycle, "find_stopped_ders", lambda *_: None)
+    monkeypatch.setattr(lifecycle, "value_der_energy", lambda _, conditions, __: conditions)
     monkeypatch.setattr(lifecycle.CompiledFeeder, "estimate_case_bytes", lambda _: 1)
     monkeypatch.setattr(lifecycle, "prepare_switched_feeder", lambda feeder, *_: FeederCase(feeder, None))
     monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda self, *_: (self.solver.get_solution(), b"part"))
