@@ -276,6 +276,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A three-phase switch could not be opened if the neutral stayed connected](bugs/switch-with-solid-neutral-refused.md)
 - [A section that a forecast energised got wrong voltage bases](bugs/transferred-section-gets-wrong-base.md)
 - [An interrupted restoration replaced a token, and nothing said so](bugs/interrupted-restore-hides-new-token.md)
+- [A gateway that could not import a bundle kept the other gateways from it](bugs/reimport-stays-with-a-failing-gateway.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tdopf.api.errors import ConflictError, InvalidRequestError, NotFoundError
+from tdopf.cluster.catalog import reimports
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.cluster.runtime.status import NodeStatus
@@ -126,6 +127,21 @@ def test_model_of_an_earlier_format_is_replaced_although_that_refuses_a_forecast
     with pytest.raises(InvalidRequestError, match="regulators"):
         publish_forecast(client, grid, 1, table)
     publish_forecast(client, grid, 1)
+
+
+def test_other_gateway_imports_a_bundle_that_the_claimant_refuses(cluster, client, grid, tmp_path):
+    manifest, bundle = read_manifest(cluster, grid), pack_bundle(tmp_path / "grid")
+
+    async def register_refused_model(context):
+        catalog, refs = Catalog(context.etcd, context.blobs), tuple(await context.blobs.put_many([bundle]))
+        earlier = replace(manifest, bundle=refs, build=EARLIER_BUILD)
+        record = replace(await catalog.get_grid(grid), model=await catalog.store_manifest(earlier))
+        await reimports.report_problem(context.etcd, record, 0, "reading CGMES needs pypowsybl", is_refused=True)
+        await catalog.register_model(earlier)
+        assert await reimports.read_reimports(context.etcd, [await catalog.get_grid(grid)])
+
+    cluster.run(register_refused_model)
+    wait_until(lambda: read_manifest(cluster, grid).build == BUILD_ID)
 
 
 def test_reimport_does_not_replace_a_model_that_was_added_meanwhile(cluster, client, grid, tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from contextlib import aclosing, suppress
 
+from tdopf.api.types import ErrorReply
 from tdopf.cluster.catalog import reimports
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import GridId, GridRecord, ModelVersion
@@ -25,7 +26,7 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
-_REFUSAL_STATUS = 422
+_REFUSAL_STATUS, _UNAVAILABLE_STATUS = 422, 503
 _LEASE_SECONDS = 15
 _CLAIM_RETRY_SECONDS = 10.0
 _FAILURE_RETRY_SECONDS = 60.0
@@ -58,14 +59,20 @@ async def reimport_outdated_models(gateway: Gateway) -> None:
 
 async def _update_model(gateway: Gateway, grid: GridRecord, import_lock: asyncio.Lock) -> None:
     """Return at once if the model of ``grid`` cannot or need not be imported again; otherwise run until cancelled."""
-    context = gateway.context
+    context, has_own_attempt = gateway.context, False
     while True:
         with suppress(*UNAVAILABLE_ERRORS):
             manifest = await gateway.catalog.read_model_manifest(grid.model)
             if not manifest.needs_reimport(BUILD_ID):
                 return
-            if not await reimports.read_reimports(context.etcd, [grid]) and await is_build_uniform(context):
+            claim = (await reimports.read_reimports(context.etcd, [grid])).get(grid.name)
+            if not claim and await is_build_uniform(context):
                 await _run_under_claim(gateway, grid, manifest, import_lock)
+            elif claim and claim.problem and not has_own_attempt and await is_build_uniform(context):
+                # The cause may be on the claimant's host, such as a full disk or a missing library.
+                reply = await _attempt_reimport(gateway, grid, manifest, import_lock)
+                has_own_attempt = not reply or reply.status_code != _UNAVAILABLE_STATUS
+                await asyncio.sleep(_FAILURE_RETRY_SECONDS)
         await asyncio.sleep(_CLAIM_RETRY_SECONDS)
 
 
@@ -76,21 +83,31 @@ async def is_build_uniform(context: ClusterContext) -> bool:
     return builds == {BUILD_ID} and await confirm_upgrade(context)
 
 
+async def _attempt_reimport(
+    gateway: Gateway, grid: GridRecord, manifest: ModelManifest, lock: asyncio.Lock
+) -> ErrorReply | None:
+    """Return the error, or None once the model is replaced."""
+    try:
+        async with lock:
+            model = await _import_stored_bundle(gateway, grid, manifest)
+        await _switch_model(gateway, grid, model)
+    except Exception as error:
+        reply = describe_error(error)
+        logger.warning("cannot import a model again", extra={"grid": grid.name, "error": reply.error})
+        return reply
+    return None
+
+
 async def _run_under_claim(gateway: Gateway, grid: GridRecord, manifest: ModelManifest, lock: asyncio.Lock) -> None:
     """Return if another gateway has the claim, or once the model is replaced or the claim is lost."""
     etcd = gateway.context.etcd
 
     async def retry_until_replaced(lease: int) -> None:
-        while True:
-            try:
-                async with lock:
-                    model = await _import_stored_bundle(gateway, grid, manifest)
-                return await _switch_model(gateway, grid, model)
-            except Exception as error:
-                reply = describe_error(error)
-            logger.warning("cannot import a model again", extra={"grid": grid.name, "error": reply.error})
+        while reply := await _attempt_reimport(gateway, grid, manifest, lock):
             await reimports.report_problem(etcd, grid, lease, reply.error, reply.status_code == _REFUSAL_STATUS)
-            await asyncio.sleep(_FAILURE_RETRY_SECONDS if reply.status_code == 503 else _REFUSAL_RETRY_SECONDS)
+            await asyncio.sleep(
+                _FAILURE_RETRY_SECONDS if reply.status_code == _UNAVAILABLE_STATUS else _REFUSAL_RETRY_SECONDS
+            )
 
     async with etcd.open_lease(_LEASE_SECONDS) as lease:
         if await reimports.claim_reimport(etcd, grid, lease):
