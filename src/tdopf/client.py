@@ -147,7 +147,7 @@ class Client(FeederMethods, TokenMethods):
         """Submit the next revision of the newest forecast. Its result replaces the earlier one as ``latest``.
 
         A table that is already a correction of that time gives its case, so the call is safe to repeat. The exception
-        is the newest correction if it failed, was late or superseded, or was for an earlier model.
+        is the newest correction if it failed, was late or superseded, or had another model or other contributions.
         """
         forecast_time, table = self.get_case(grid, forecast_time).forecast_time, read_table(forecast)
         corrections: list[types.Case] = []
@@ -340,7 +340,8 @@ class Client(FeederMethods, TokenMethods):
         path = format_path("grids", grid, "latest")
         headers = {}
         if previous:
-            headers["If-None-Match"] = f'"{types.format_latest_etag(previous.digest, previous.stale_reason)}"'
+            etag = types.format_latest_etag(previous.digest, previous.stale_reason, previous.revision)
+            headers["If-None-Match"] = types.format_if_none_match(etag)
         expiry = time.monotonic() + timeout
         while True:
             wait = min(max(expiry - time.monotonic(), 0.0), _POLL_SECONDS)
@@ -363,12 +364,16 @@ class Client(FeederMethods, TokenMethods):
 
         A reply of ``get_latest`` or ``wait_for_latest`` gives its own result, with its staleness. So does a ``Case``.
         """
-        freshness, case_id = None, case_id.result_id if isinstance(case_id, types.Case) else case_id
-        if isinstance(case_id, types.LatestSummary):
+        freshness, headers = None, {}
+        if isinstance(case_id, types.Case):
+            # A replay's staleness is that of its original.
+            freshness = get_freshness(case_id) if case_id.kind is types.CaseKind.FORECAST else None
+            headers, case_id = {types.EXPECTED_CASE_HEADER: case_id.format_identity()}, case_id.result_id
+        elif isinstance(case_id, types.LatestSummary):
             assert case_id.forecast_time
             freshness, case_id = get_freshness(case_id), format_revision(case_id.forecast_time, case_id.revision)
         path = format_path("grids", grid, "results", format_case_name(case_id))
-        info = self._gateways.request_json("GET", path, types.ResultInfo)
+        info = self._gateways.request_json("GET", path, types.ResultInfo, headers=headers)
         return Result(self._gateways, add_freshness(info, freshness))
 
     def get_series(self, grid: str, element: str, start: str | datetime, end: str | datetime) -> Series:
@@ -404,7 +409,11 @@ class Client(FeederMethods, TokenMethods):
             types.CaseStatus.MISSED_DEADLINE,
             types.CaseStatus.SUPERSEDED,
         )
-        return has_failed or case.model_number != self.get_grid(case.grid).model.number
+        if has_failed or case.model_number != self.get_grid(case.grid).model.number:
+            return True
+        with suppress(ExpiredError, NotFoundError):
+            return self.list_contributions(case.grid, case.result_id).needs_correction
+        return False
 
     def _send_table(
         self, grid: str, method: str, path: str, forecast: ForecastTable, query: dict[str, object]

@@ -138,3 +138,10 @@ def test_every_failed_write_is_cancelled_before_the_next_write(simulate_gateways
     cancelled_ids = simulated.pool.send_request("PUT", "/v1/table", lambda _: list(simulated.cancelled_ids))
     simulated.send_request()
     assert sorted(cancelled_ids) == sorted(simulated.cancelled_ids) == sorted(failed_ids)
+
+
+@pytest.mark.parametrize("states", [("refusing", "failing"), ("failing", "refusing")])
+def test_full_queue_is_reported_beside_a_gateway_without_a_quorum(simulate_gateways, states):
+    with pytest.raises(UnavailableError) as error:
+        simulate_gateways(*states).send_request()
+    assert error.value.status_code == 429

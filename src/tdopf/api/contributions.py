@@ -20,7 +20,7 @@ class Contribution(Struct, frozen=True):
     row_count: int
     submitted_by: Annotated[str, Meta(description="The name of the token.")]
     received_at: datetime
-    reason: Annotated[str | None, Meta(description="Why it is excluded.")] = None
+    reason: Annotated[str | None, Meta(description="Why it is excluded, or which of its rows are ignored.")] = None
 
 
 class Contributions(FreshnessFields, frozen=True):
@@ -30,3 +30,4 @@ class Contributions(FreshnessFields, frozen=True):
     failures: Annotated[
         tuple[str, ...], Meta(description="Why attempts with more contributions ended; not for a feeder's token.")
     ] = ()
+    needs_correction: Annotated[bool, Meta(description="A correction is possible, and would have other rows.")] = False

@@ -32,7 +32,7 @@ class Failover(Generic[T]):
         self._attempt_counts: Counter[str] = Counter()
         self._running: dict[str, Future[T]] = {}
         self._failures: dict[str, str] = {}
-        self._status_code: int | None = None
+        self._status_codes: dict[str, int | None] = {}  # By URL, in the order of each one's newest refusal.
         self._has_abandoned_attempt = False
 
     @property
@@ -74,7 +74,8 @@ class Failover(Generic[T]):
         for url in [url for url, attempt in self._running.items() if attempt.done()]:
             error = self._running[url].exception()
             if isinstance(error, UnavailableError):
-                self._status_code = error.status_code
+                self._status_codes.pop(url, None)
+                self._status_codes[url] = error.status_code
                 # After a 503, etcd may still receive the write; after a proxy's 502 or 504, the gateway may.
                 self._has_abandoned_attempt |= error.status_code != 429
             elif isinstance(error, httpx.TransportError):
@@ -92,7 +93,8 @@ class Failover(Generic[T]):
                 time.sleep(_RETRY_DELAYS_SECONDS[self._attempt_counts[url]])
         elif not self._running:
             details = "; ".join(f"{url}: {failure}" for url, failure in self._failures.items())
-            raise UnavailableError(f"no gateway completed the request ({details})", self._status_code)
+            codes = [None, *self._status_codes.values()]  # A gateway that answers 429 works, so waiting can help.
+            raise UnavailableError(f"no gateway completed the request ({details})", 429 if 429 in codes else codes[-1])
         return url
 
     def _list_idle_urls(self) -> list[str]:

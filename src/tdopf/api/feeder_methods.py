@@ -10,8 +10,9 @@ import httpx
 from tdopf.api import types
 from tdopf.api.contributions import Contributions
 from tdopf.api.errors import NoResultError, UnavailableError
+from tdopf.api.freshness import format_stale_comment, get_freshness
 from tdopf.api.gateways import GatewayPool, decode_reply, format_path
-from tdopf.api.inputs import CaseId, ForecastTable, format_case_name, get_file_name, read_table
+from tdopf.api.inputs import CaseId, ForecastTable, format_case_name, format_exact_case_id, get_file_name, read_table
 from tdopf.api.preconditions import Precondition
 
 # Thousands of operators wait at once, so they renew a long poll and probe its gateway less often than other clients.
@@ -30,6 +31,16 @@ class FeederMethods:
         path = format_path("grids", grid, "results", format_case_name(case_id), "feeders", feeder, "voltages")
         return self._gateways.request_json("GET", path, types.VoltageProfile)
 
+    def export_opendss(self, grid: str, feeder: str, case_id: CaseId | types.FeederSetpoints = types.LATEST) -> str:
+        """Like ``Result.export_opendss``. A reply of ``get_feeder_setpoints`` gives its own case and staleness."""
+        freshness = None
+        if isinstance(case_id, types.FeederSetpoints):
+            assert case_id.case_id
+            freshness, case_id = get_freshness(case_id), format_exact_case_id(case_id.case_id)
+        path = format_path("grids", grid, "results", format_case_name(case_id), "feeders", feeder, "opendss")
+        script = self._gateways.get_case_file(path)
+        return format_stale_comment("!", freshness or script.freshness) + script.decode(errors="surrogateescape")
+
     def wait_for_feeder_setpoints(
         self, grid: str, feeder: str, previous: types.FeederSetpoints | None = None, *, timeout: float = math.inf
     ) -> types.FeederSetpoints | None:
@@ -38,7 +49,7 @@ class FeederMethods:
         An outage is waited out until then.
         """
         path = format_path("grids", grid, "latest", "feeders", feeder)
-        headers = {"If-None-Match": f'"{previous.format_etag()}"'} if previous else {}
+        headers = {"If-None-Match": types.format_if_none_match(previous.format_etag())} if previous else {}
         expiry = time.monotonic() + timeout
         while True:
             wait = min(max(expiry - time.monotonic(), 0.0), _POLL_SECONDS)

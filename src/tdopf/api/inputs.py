@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 from tdopf.api.errors import InvalidRequestError
+from tdopf.model.errors import InputError
+from tdopf.model.forecast_time import parse_revision
 
 if TYPE_CHECKING:
     import pandas
@@ -30,6 +32,19 @@ def read_table(table: ForecastTable) -> bytes:
         raise InvalidRequestError(
             f"the data frame is not a valid table; use None for an empty cell: {error}"
         ) from error
+
+
+def is_bare_time(case_name: str) -> bool:
+    """Return whether ``case_name`` is a forecast time without a revision."""
+    try:
+        return parse_revision(case_name)[1] is None
+    except InputError:
+        return False
+
+
+def format_exact_case_id(case_id: str) -> str:
+    """Return a name of the case ``case_id`` that follows no correction."""
+    return f"{case_id}-r0" if is_bare_time(case_id) else case_id
 
 
 def format_case_name(case_id: CaseId) -> str:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from tdopf.api.contingencies import Contingencies, ContingencyTableName
 from tdopf.api.errors import InvalidRequestError
 from tdopf.api.explanation import BranchFlows, BusPrices, Comparison
-from tdopf.api.freshness import add_freshness, format_stale_comment, get_freshness, mark_stale_files
+from tdopf.api.freshness import Freshness, add_freshness, format_stale_comment, get_freshness, mark_stale_files
 from tdopf.api.gateways import GatewayPool, format_path, quote_segment
 from tdopf.api.tables import TableRows
 from tdopf.api.types import EXPECTED_CASE_HEADER, BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
@@ -28,6 +28,13 @@ T = TypeVar("T")
 _CONCURRENT_DOWNLOADS = 4
 _CONCURRENT_EXPORTS_PER_GATEWAY = 4
 _MAX_CONCURRENT_EXPORTS = 32
+
+
+def write_marked_export(
+    output_directory: Path, kind: str, digest: str, freshness: Freshness | None, files: Mapping[str, bytes]
+) -> list[Path]:
+    with mark_stale_files(output_directory / f"stale-{kind}.json", freshness):
+        return write_export(output_directory, kind, digest, {name: [data] for name, data in files.items()})
 
 
 class Result:
@@ -126,9 +133,7 @@ class Result:
 
     def write_export(self, output_directory: str | PathLike[str], kind: str, files: Mapping[str, bytes]) -> list[Path]:
         """Write ``files`` in place of another result's files of ``kind``; if stale, also ``stale-KIND.json``."""
-        chunks = {name: [data] for name, data in files.items()}
-        with mark_stale_files(Path(output_directory, f"stale-{kind}.json"), self.freshness):
-            return write_export(Path(output_directory), kind, self.summary.digest, chunks)
+        return write_marked_export(Path(output_directory), kind, self.summary.digest, self.freshness, files)
 
     def get_contingencies(self, *, limit: int | None = None, wait: float = 0.0) -> Contingencies:
         """Return the N-1 screening, after waiting up to ``wait`` seconds for a pending one."""

@@ -1,6 +1,7 @@
 """The JSON types of the HTTP API. The gateway, its OpenAPI document and the client all use these definitions."""
 
 import zlib
+from collections.abc import Collection
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
@@ -145,6 +146,7 @@ class Case(StalenessFields, frozen=True):
     violation_count: Annotated[int, Meta(description="The rows of an infeasible case's violations.parquet.")] = 0
     unserved_mw: Annotated[float, Meta(description="The load that the case's result sheds.")] = 0.0
     penalty_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
+    reserve_shortfall_mw: Annotated[float, Meta(description="The reserve that the case's result lacks.")] = 0.0
     security: Security = None
     submitted_by: Annotated[str | None, Meta(description="The token's name; null in an earlier release's case.")] = None
     contribution_count: Annotated[int, Meta(description="The feeders whose contributed rows its table has.")] = 0
@@ -208,9 +210,25 @@ class LatestSummary(Summary, frozen=True, kw_only=True):
     revision: Annotated[int, Meta(description="From 1 if the forecast was corrected.")] = 0
 
 
-def format_latest_etag(digest: str, stale_reason: str | None) -> str:
+def format_latest_etag(digest: str, stale_reason: str | None, revision: int) -> str:
     """Return the unquoted entity tag of ``latest``, which changes with the result and with its staleness."""
-    return f"{digest}-{zlib.crc32((stale_reason or '').encode()):08x}"
+    return _format_etag(digest, stale_reason, str(revision))
+
+
+def _format_etag(name: str, stale_reason: str | None, suffix: str) -> str:
+    return f"{name}-{zlib.crc32((stale_reason or '').encode()):08x}_{suffix}"
+
+
+def format_if_none_match(etag: str) -> str:
+    """The earlier release's tags have no suffix, so both forms are sent for a rolling upgrade."""
+    return f'"{etag}", "{etag.rpartition("_")[0]}"'
+
+
+def is_known_etag(etag: str, known_etags: Collection[str]) -> bool:
+    """A tag without a suffix counts only from a client that sends none with one."""
+    if any("_" in each for each in known_etags):
+        return etag in known_etags
+    return "*" in known_etags or etag.rpartition("_")[0] in known_etags
 
 
 class IterationRecord(Struct, frozen=True):
@@ -291,14 +309,15 @@ class FeederSetpoints(FreshnessFields, frozen=True):
     ] = None
     disconnected_mw: Annotated[float, Meta(description="The load behind the forecast's open switches.")] = 0.0
     load_scale: Annotated[float | None, Meta(description="The loads' factor from a measured head power.")] = None
+    result_digest: Annotated[str | None, Meta(description="The `digest` of the result's summary.")] = None
 
     def format_etag(self) -> str:
-        return format_setpoints_etag(self.case_id or "", self.stale_reason or None)
+        return format_setpoints_etag(self.case_id or "", self.stale_reason or None, self.result_digest or "")
 
 
-def format_setpoints_etag(case_id: str, stale_reason: str | None) -> str:
-    """Return the unquoted entity tag of a feeder's latest setpoints."""
-    return format_latest_etag(case_id, stale_reason)
+def format_setpoints_etag(case_id: str, stale_reason: str | None, result_digest: str) -> str:
+    """Return the unquoted entity tag of a feeder's latest setpoints. A restored or new grid repeats case IDs."""
+    return _format_etag(case_id, stale_reason, result_digest[:16])
 
 
 class NodeVoltage(Struct, frozen=True):

@@ -1,6 +1,6 @@
 """``tdopf export``: a case in the formats of other tools."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -62,7 +62,15 @@ def export_opendss(
     client: "Client", grid: str, time: str, feeders: tuple[str, ...], output_directory: Path, as_json: bool
 ) -> None:
     """Write FEEDER.dss, which reproduces the result when OpenDSS runs it after the feeder's own model."""
-    result = client.get_result(grid, time)
+    from tdopf.api.errors import AccessDeniedError
+
+    try:
+        result = client.get_result(grid, time)
+    except AccessDeniedError:
+        if not feeders:
+            raise
+        _export_own_scripts(client, grid, time, feeders, output_directory, as_json)
+        return
     names = feeders or [feeder.name for feeder in result.list_feeders()]
     files = {}
     with show_progress("Exporting") as report_progress:
@@ -70,6 +78,38 @@ def export_opendss(
             files[_format_script_name(names[index])] = script.encode(errors="surrogateescape")
             report_progress(index + 1, len(names))
     _report_files(result.write_export(output_directory, "opendss", files), result.freshness, as_json)
+
+
+def _export_own_scripts(
+    client: "Client", grid: str, time: str, feeders: tuple[str, ...], output_directory: Path, as_json: bool
+) -> None:
+    """A token that is limited to feeders learns the case and its staleness from a feeder's setpoints."""
+    from tdopf.api.freshness import get_freshness
+    from tdopf.api.result import write_marked_export
+
+    setpoints = client.get_feeder_setpoints(grid, feeders[0], time)
+    freshness, digest = get_freshness(setpoints), setpoints.result_digest or setpoints.case_id or ""
+    scripts = {_format_script_name(name): client.export_opendss(grid, name, setpoints) for name in feeders}
+    files = {name: script.encode(errors="surrogateescape") for name, script in scripts.items()}
+    _report_files(write_marked_export(output_directory, "opendss", digest, freshness, files), freshness, as_json)
+
+
+def _follow_corrections(client: "Client", grid: str, time: str) -> str:
+    """Return the case that a bare ``time`` names under ``results/``: its newest published revision, or its newest."""
+    from tdopf.api.errors import NotFoundError
+    from tdopf.api.inputs import is_bare_time
+    from tdopf.model.case_status import CaseStatus
+
+    if not is_bare_time(time):
+        return time
+    revisions = [client.get_case(grid, time)]
+    with suppress(NotFoundError):
+        while True:
+            revisions.append(client.get_case(grid, f"{time}-r{len(revisions)}"))
+    case = max(revisions, key=lambda case: (case.status is CaseStatus.PUBLISHED, case.revision))
+    if len(revisions) > 1:
+        click.echo(f"Warning: {time} has corrections; this is case {case.result_id}", err=True)
+    return case.result_id
 
 
 def _format_script_name(feeder: str) -> str:
@@ -93,7 +133,7 @@ def _format_script_name(feeder: str) -> str:
 @pass_client
 def export_forecast(client: "Client", grid: str, time: str, output_path: Path, submitted: bool, as_json: bool) -> None:
     """Write the CSV or Parquet table that a case has solved."""
-    table = client.read_forecast(grid, time, submitted=submitted)
+    table = client.read_forecast(grid, _follow_corrections(client, grid, time), submitted=submitted)
     _write_file(output_path, table, table.freshness, as_json)
 
 
@@ -104,7 +144,7 @@ def export_forecast(client: "Client", grid: str, time: str, output_path: Path, s
 @pass_client
 def export_initial_state(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the Parquet table of the state that a case started from, also if it failed."""
-    table = client.read_initial_state(grid, time)
+    table = client.read_initial_state(grid, _follow_corrections(client, grid, time))
     _write_file(output_path, table, table.freshness, as_json)
 
 
@@ -125,7 +165,7 @@ def export_bundle(client: "Client", grid: str, model_number: int | None, output_
 @pass_client
 def export_violations(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the Parquet table of every limit that an infeasible or degraded case exceeds."""
-    table = client.read_violations(grid, time)
+    table = client.read_violations(grid, _follow_corrections(client, grid, time))
     _write_file(output_path, table, table.freshness, as_json)
 
 
@@ -133,7 +173,9 @@ def _write_file(path: Path, data: bytes, freshness: "Freshness | None", as_json:
     from tdopf.api.freshness import mark_stale_files
 
     path.parent.mkdir(parents=True, exist_ok=True)
-    is_stream = path.is_symlink() or (path.exists() and not path.is_file())  # Such as /dev/stdout.
+    # /dev/stdout is a link to a regular file if the output is redirected.
+    is_descriptor = path.parent == Path("/dev") or any(map(path.is_relative_to, ("/dev/fd", "/proc")))
+    is_stream = is_descriptor or (path.exists() and not path.is_file())
     with nullcontext() if is_stream else mark_stale_files(path.with_name(f"{path.name}.stale.json"), freshness):
         path.write_bytes(data)
     _report_files([path], freshness, as_json)

@@ -1,7 +1,7 @@
 """The decoded inputs of cases, cached. Decoding runs in threads, so that it never delays a reader of ``latest``."""
 
-import asyncio
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from functools import cache
 
 from async_lru import alru_cache
@@ -12,11 +12,12 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
 from tdopf.cluster.inputs.contributions import ContributionTables
 from tdopf.cluster.inputs.loader import InputLoader, LoadedModel
 from tdopf.cluster.inputs.parser_pool import ParserPool
+from tdopf.cluster.protocol.validation import ContributedChecks
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.results.feeder_case import prepare_feeder
+from tdopf.results.feeder_case import FeederCase, prepare_feeder
 
 
 class InputCache:
@@ -36,8 +37,10 @@ class InputCache:
     async def find_misreading(self, grid: GridRecord) -> str | None:
         return await self._inputs_by_grid[grid.name].find_misreading(grid.model)
 
-    async def validate_table(self, grid: GridRecord, table: bytes, source: str) -> tuple[str, ...]:
-        return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source)
+    async def validate_table(
+        self, grid: GridRecord, table: bytes, source: str, contributed: ContributedChecks | None = None
+    ) -> tuple[str, ...]:
+        return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source, contributed)
 
     async def _read_forecast(self, case: CaseRecord) -> Forecast:
         return await self._inputs_by_grid[case.grid].load_result_forecast(case)
@@ -53,13 +56,15 @@ class InputCache:
     async def has_feeder(self, model: ModelVersion, feeder_name: str) -> bool:
         return feeder_name.lower() in await self._load_feeder_indices(model)
 
-    async def load_feeder(self, case: CaseRecord, feeder_index: int) -> tuple[Feeder, FeederConditions]:
+    async def load_feeder(
+        self, case: CaseRecord, feeder_index: int, compute_view: Callable[..., Awaitable[FeederCase]]
+    ) -> tuple[Feeder, FeederConditions]:
         """Return a feeder with the conditions that the forecast of ``case`` gave it."""
         manifest = await self._catalog.read_model_manifest(case.model)
-        feeder = decode_feeder(await self._blobs.get(manifest.feeders[feeder_index].blob))
+        data = await self._blobs.get(manifest.feeders[feeder_index].blob)
         settings = (await self.load_model(case.grid, case.model)).header.settings
-        overrides = (await self.load_forecast(case)).feeders[feeder_index]
-        prepared = await asyncio.to_thread(prepare_feeder, feeder, overrides, settings)
+        feeders = (await self.load_forecast(case)).feeders
+        prepared = await compute_view(lambda: prepare_feeder(decode_feeder(data), feeders[feeder_index], settings))
         return prepared.feeder, prepared.conditions
 
     async def _read_feeder_indices(self, model: ModelVersion) -> dict[str, int]:

@@ -23,7 +23,7 @@ async def resolve_latest(catalog: Catalog, request: web.Request, grid: str) -> L
 
 def record_freshness(request: web.Request, latest: Latest) -> Freshness:
     """Make every response to ``request`` state the time and staleness of ``latest``."""
-    case, reason = latest.case, get_stale_reason(latest, hides_failure=bool(PRINCIPAL.get().feeders))
+    case, reason = latest.case, get_stale_reason(latest, hides_failure=not PRINCIPAL.get().reads_whole_grids)
     request[_FRESHNESS_KEY] = freshness = Freshness(case.forecast_time, case.revision, reason is not None, reason)
     request[_REVISION_KEY] = latest.revision
     return freshness

@@ -7,7 +7,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ValidationRequest
+from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ContributedChecks, ValidationRequest
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BULK_CHANNEL
@@ -24,7 +24,12 @@ _TIMEOUT_SECONDS = 120.0
 
 
 async def ingest_priority_table(
-    context: NodeContext, inputs: InputCache, grid: GridRecord, table: bytes, source: str
+    context: NodeContext,
+    inputs: InputCache,
+    grid: GridRecord,
+    table: bytes,
+    source: str,
+    contributed: ContributedChecks | None = None,
 ) -> tuple[BlobRef, tuple[str, ...]]:
     """Return the stored ``table`` and its warnings, or raise ``InputError``, which can leave an unreferenced blob.
 
@@ -32,8 +37,8 @@ async def ingest_priority_table(
     """
     is_sent = asyncio.Event()
     attempts = [
-        partial(_request_validation, context, grid, table, source, is_sent),
-        partial(inputs.validate_table, grid, table, source),
+        partial(_request_validation, context, grid, table, source, contributed, is_sent),
+        partial(inputs.validate_table, grid, table, source, contributed),
     ]
     delay = _BASE_HEDGE_SECONDS + _HEDGE_SECONDS_PER_NODE * grid.model.node_count + _HEDGE_SECONDS_PER_BYTE * len(table)
 
@@ -50,14 +55,19 @@ async def ingest_priority_table(
 
 
 async def _request_validation(
-    context: NodeContext, grid: GridRecord, table: bytes, source: str, is_sent: asyncio.Event
+    context: NodeContext,
+    grid: GridRecord,
+    table: bytes,
+    source: str,
+    contributed: ContributedChecks | None,
+    is_sent: asyncio.Event,
 ) -> tuple[str, ...]:
     leader_key = await context.etcd.get(keys.LEADERS + grid.name)
     addresses = {node.name.encode(): node.address for node in context.config.get_nodes(Role.COORDINATOR)}
     if leader_key is None or (address := addresses.get(leader_key.value)) is None:
         raise UnavailableError(f"grid {grid.name!r} has no leader")
     request = VALIDATE_FORECAST.encode_bulk_request(
-        ValidationRequest(grid.name, grid.model, source, memoryview(b"")), memoryview(table)
+        ValidationRequest(grid.name, grid.model, source, contributed, memoryview(b"")), memoryview(table)
     )
     validation = context.rpc.call(address, VALIDATE_FORECAST, request, timeout=_TIMEOUT_SECONDS, channel=BULK_CHANNEL)
     # This call follows the table on its connection, so its reply shows that the table has arrived.

@@ -1,9 +1,10 @@
-"""A gateway's limits on size, rate and concurrency. A request beyond one is refused at once, never queued."""
+"""A gateway's limits on size, rate and concurrency. A request beyond one is refused at once."""
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
-from contextlib import contextmanager
+from contextlib import asynccontextmanager, contextmanager
 from typing import Annotated
 
 import msgspec
@@ -13,6 +14,7 @@ from tdopf.formats.grid.bundle import MAX_BUNDLE_BYTES
 from tdopf.service.access import reauthorize_request
 from tdopf.service.content_encoding import decode_body
 from tdopf.service.errors import HttpError
+from tdopf.service.permissions import PRINCIPAL
 
 _BURST_SECONDS = 10.0
 _BODY_IDLE_TIMEOUT_SECONDS = 30.0
@@ -78,6 +80,23 @@ class Quota:
             yield
         finally:
             self._reserved -= amount
+
+
+class TokenQueues:
+    """One bounded queue for each token, so that no backlog gets more than ``turn_count`` shares of a resource."""
+
+    def __init__(self, description: str, max_pending_count: int, turn_count: int) -> None:
+        self._quotas: dict[str, Quota] = defaultdict(lambda: Quota(f"{description} of the token", max_pending_count))
+        self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(turn_count))
+
+    def get_turns(self) -> asyncio.Semaphore:
+        return self._turns[PRINCIPAL.get().name]
+
+    @asynccontextmanager
+    async def take_turn(self) -> AsyncIterator[None]:
+        with self._quotas[PRINCIPAL.get().name].reserve():
+            async with self.get_turns():
+                yield
 
 
 async def iterate_body(request: web.Request, setting_name: str, max_bytes: int) -> AsyncIterator[bytes]:

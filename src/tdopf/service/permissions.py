@@ -48,6 +48,10 @@ class Principal:
     def is_named(self) -> bool:
         return self.name not in SCOPE_PRINCIPALS
 
+    @property
+    def reads_whole_grids(self) -> bool:
+        return "read" in self.actions and not self.feeders
+
     def has_grid(self, grid: str) -> bool:
         return not self.grids or grid in self.grids
 

@@ -30,7 +30,7 @@ from tdopf.service.health import HealthProbe
 from tdopf.service.import_process import StoredModel
 from tdopf.service.inputs import InputCache
 from tdopf.service.latest import RESOLVED_LATEST
-from tdopf.service.limits import GatewaySettings, Quota
+from tdopf.service.limits import GatewaySettings, Quota, TokenQueues
 from tdopf.service.long_poll import LongPolls
 from tdopf.service.metrics import RequestMetrics
 from tdopf.service.permissions import PRINCIPAL
@@ -48,6 +48,7 @@ _STUDY_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _VIEW_THREAD_COUNT = 2
 _MAX_PENDING_VIEWS = 128
 _MAX_COMPARISONS = 8  # Each holds the tables of two results.
+_COMPARISON_TURNS_PER_TOKEN = 2
 _MAX_VALIDATIONS = 256
 _MAX_VALIDATIONS_PER_GRID = 16
 _MAX_CONTRIBUTIONS_PER_TOKEN = 64
@@ -73,10 +74,8 @@ class Gateway:
         self._grid_validations: dict[str, PartitionedResource[Quota]] = defaultdict(
             lambda: partition_resource(partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID))
         )
-        # By token name.
-        self._contributions: dict[str, tuple[Quota, asyncio.Lock]] = defaultdict(
-            lambda: (Quota("pending contributions of the token", _MAX_CONTRIBUTIONS_PER_TOKEN), asyncio.Lock())
-        )
+        # A token holds one table and one parser process at most.
+        self.contribution_queues = TokenQueues("pending contributions", _MAX_CONTRIBUTIONS_PER_TOKEN, 1)
         self.table_writer = BackgroundTableWriter(self.priority, context.blobs)
         self.bundle_bytes = Quota(
             "max_concurrent_imports * max_bundle_bytes",
@@ -89,8 +88,11 @@ class Gateway:
         self.download_bytes = Quota("max_download_bytes", self.settings.max_download_bytes)
         self.results = ResultReader(self.catalog, context.blobs, self.download_bytes)
         self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
-        self.comparisons = Quota("concurrent comparisons", _MAX_COMPARISONS)
-        self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
+        self._comparison_queues = TokenQueues("pending comparisons", _MAX_COMPARISONS, _COMPARISON_TURNS_PER_TOKEN)
+        self._running_comparisons = asyncio.Semaphore(_MAX_COMPARISONS)
+        self._view_queues = TokenQueues(
+            "pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS, _VIEW_THREAD_COUNT
+        )
         self._csv_downloads: dict[str, Quota] = defaultdict(
             partial(Quota, "CSV downloads of the token", _MAX_PENDING_VIEWS)
         )
@@ -102,26 +104,34 @@ class Gateway:
             yield
 
     @asynccontextmanager
-    async def reserve_contribution(self) -> AsyncIterator[None]:
-        """Wait for the token's earlier contributions, so that it holds one table and one parser process at most."""
-        quota, lock = self._contributions[PRINCIPAL.get().name]
-        with quota.reserve():
-            async with lock:
-                yield
+    async def reserve_comparison(self) -> AsyncIterator[None]:
+        async with self._comparison_queues.take_turn(), self._running_comparisons:
+            yield
+
+    @asynccontextmanager
+    async def reserve_view(self) -> AsyncIterator[Callable[..., Awaitable[Any]]]:
+        """Wait for the token's earlier views. Yield a function like ``compute_view``, for one computation at a time."""
+        async with self._view_queues.take_turn():
+            yield partial(asyncio.get_running_loop().run_in_executor, self._view_executor)
 
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Run a reader's computation off the event loop, in a queue that submissions never wait in."""
-        with self._pending_views.reserve():
-            return await asyncio.get_running_loop().run_in_executor(self._view_executor, function, *arguments)
+        async with self.reserve_view() as compute_view:
+            return await compute_view(function, *arguments)
 
     @contextmanager
     def reserve_csv_download(self) -> Iterator[Callable[..., Awaitable[Any]]]:
         """Yield a function like ``compute_view`` that is never refused, for one computation at a time.
 
-        A download lasts as long as its client takes to read it, so each token has its own quota.
+        A download lasts as long as its client takes to read it, so it has another quota, and a turn for each chunk.
         """
+
+        async def compute_chunk(function: Callable[[], T]) -> T:
+            async with self._view_queues.get_turns():
+                return await asyncio.get_running_loop().run_in_executor(self._view_executor, function)
+
         with self._csv_downloads[PRINCIPAL.get().name].reserve():
-            yield partial(asyncio.get_running_loop().run_in_executor, self._view_executor)
+            yield compute_chunk
 
     def open_blob(self, ref: BlobRef) -> AbstractAsyncContextManager[bytes]:
         """Return a context with the bytes of a download, which count against ``max_download_bytes``."""

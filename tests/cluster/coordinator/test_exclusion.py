@@ -84,7 +84,13 @@ def test_only_a_feeder_whose_own_residual_stalls_the_solve_obstructs_it(
 
 def test_feeders_are_found_in_reasons_and_in_problems():
     texts = ["infeasible: feeder north: line.a; of feeder f-2, and", "data row 3 (feeder 'Elm Road', element 'x')"]
-    assert find_named_feeders(texts) == {"north", "f-2", "elm road"}
+    names = {"north", "f", "f-2", "elm", "elm road", "elm: 2", "it's"}
+    assert find_named_feeders(texts, names) == {"north", "f-2", "elm road"}
+    assert find_named_feeders(["feeder elm: 2: x", '(feeder "It\'s", x)', "in feeder f"], names) == {
+        "elm: 2",
+        "it's",
+        "f",
+    }
 
 
 def test_exclusions_do_not_count_as_interruptions():

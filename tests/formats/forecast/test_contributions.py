@@ -5,9 +5,11 @@ import io
 import pyarrow.parquet as pq
 import pytest
 
+from tdopf.cluster.inputs.parser_process import compute_memory_limit
 from tdopf.formats.forecast.contributions import build_contributor_index, merge_contributions, split_contribution
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.tables.parquet_input import read_parquet_shape
 from tdopf.model.element_index import build_feeder_index, index_grid
 from tdopf.model.errors import InputError
 from testbed.service import write_grid
@@ -28,7 +30,7 @@ def split_rows(grid, text, names=("radial", "regulators")):
 
 def merge_rows(grid, region, *contributions):
     rows = [each for text in contributions for each in split_rows(grid, text)]
-    merged, _ = merge_contributions(region.encode(), rows, index_grid(grid), "region")
+    merged = merge_contributions(region.encode(), rows, index_grid(grid), "region").table
     parse_forecast(merged, index_grid(grid))
     records = pq.read_table(io.BytesIO(merged)).to_pylist()
     return [{name: value for name, value in record.items() if value not in (None, "")} for record in records]
@@ -94,3 +96,13 @@ def test_bad_row_is_refused_by_name(grid, row, message):
     with pytest.raises(InputError) as raised:
         split_rows(grid, f"feeder,element,scale\nradial,load.a,1\n{row}\n", ["radial"])
     assert message in str(raised.value)
+
+
+def test_memory_limit_covers_the_columns_that_a_contribution_adds(grid):
+    region = "offset_minutes,feeder,element,scale\n" + "".join(f"{k},radial,load.a,1\n" for k in range(97))
+    rows = split_rows(grid, "feeder,element,voltage_min_pu,voltage_max_pu,ampacity_scale\nradial,limits,0.9,1.1,2\n")
+    index = index_grid(grid)
+    table = merge_contributions(region.encode(), rows, index, "region").table
+    assert read_parquet_shape(table) == (98, 7)
+    limits = [compute_memory_limit(len(table), index, row_count, 7) for row_count in (0, 98, 10**6, 10**7)]
+    assert limits[0] + 98 * 7 * 8 < limits[1] < limits[2] == limits[3]

@@ -45,6 +45,10 @@ class Contribution(Struct, frozen=True, array_like=True):
     submitted_by: str  # The name of the token.
     token_created_at: float
     received_at: float
+    # A host of directory version 5 omits these, and drops them when it rewrites the record.
+    model_number: int = 0  # Of the model that the rows were validated against.
+    request_digest: str = ""  # Of the request's ID, if it had one.
+    token_digest: str = ""  # Of the cluster's own token, if that sent the rows.
 
 
 class FeederContributions(Struct, frozen=True):

@@ -56,7 +56,8 @@ class _Coordinator:
         self._validating_grids.add(request.grid)
         try:
             with enter_work_class(self._services.priority.classify_forecast(request.grid)):
-                warnings = await inputs.validate_submission(request.model, bytes(request.table), request.source)
+                table = bytes(request.table)
+                warnings = await inputs.validate_submission(request.model, table, request.source, request.contributed)
         except InputError as error:
             return ValidationReply(problems=error.problems)
         finally:

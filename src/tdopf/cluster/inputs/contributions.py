@@ -7,6 +7,7 @@ from contextlib import suppress
 from itertools import accumulate
 
 from async_lru import alru_cache
+from msgspec.structs import replace
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.contributions import MergeRecord
@@ -22,16 +23,24 @@ from tdopf.formats.codec import decode_value
 from tdopf.formats.forecast.contributions import FeederRows, build_contributor_index
 from tdopf.model.element_index import FeederIndex, GridIndex
 
-# As in "feeder north: ..." and "(feeder 'north', element ...)". A name that this misses is only excluded later.
-_FEEDER_MENTION = re.compile(r"""\bfeeder (?:'([^']+)'|"([^"]+)"|([^\s:,;)]+))""")
+_FEEDER_MENTION = re.compile(r"\bfeeder ")
+_NAME_END = re.compile(r"[\s:,;)]|\Z")
+_MAX_NAME_LENGTH = 300
 _READ_TIMEOUT_SECONDS = 5.0
 _MAX_PREFETCHED_BYTES = 256 << 20
 _UNREADABLE_REASON = "the storage nodes did not return these rows in time"
+_IGNORED_REASON = "the forecast has no offset_minutes of these rows"
 
 
-def find_named_feeders(texts: Iterable[str]) -> set[str]:
-    """Return the feeders that the problems of a table, or the reason for a failure, mention."""
-    return {"".join(groups).lower() for text in texts for groups in _FEEDER_MENTION.findall(text)}
+def find_named_feeders(texts: Iterable[str], feeder_names: Collection[str]) -> set[str]:
+    """Return those of all ``feeder_names`` that the problems of a table mention, with or without quotes."""
+    names, found = {spelling: name for name in feeder_names for spelling in (name, repr(name))}, set()
+    for text in map(str.lower, texts):
+        for mention in _FEEDER_MENTION.finditer(text):
+            rest = text[mention.end() : mention.end() + _MAX_NAME_LENGTH]
+            matches = [names[rest[: end.start()]] for end in _NAME_END.finditer(rest) if rest[: end.start()] in names]
+            found.update(matches[-1:])
+    return found
 
 
 class ContributionTables:
@@ -55,24 +64,33 @@ class ContributionTables:
         reply = await self._parsers.parse_table(
             ParseJob(table, source, index, key, returns_forecast=False, is_contribution=True)
         )
-        unchecked = {positions[own_index]: each for own_index, each in reply.unchecked_overrides.items()}
-        await self._loader.check_limit_rows(model, unchecked, source, is_whole_table=False)
+        checks = {positions[own_index]: each for own_index, each in reply.limit_checks.items()}
+        await self._loader.check_limit_rows(model, checks, source)
         return reply.feeder_rows, reply.warnings
 
     async def merge_table(
         self, version: ModelVersion, table: bytes, source: str, record: MergeRecord
-    ) -> tuple[bytes, tuple[str, ...], MergeRecord]:
-        """Return ``table`` with the rows of ``record.merged``, its own warnings, and the record of what it has."""
+    ) -> tuple[bytes, dict[str, frozenset[bytes]], MergeRecord]:
+        """Return ``table`` with the rows of ``record.merged``, ``ContributedChecks.passed_keys``, and its record."""
         model, rows = await asyncio.gather(self._loader.load_model(version), self._read_rows(record.merged))
         record = record.exclude_feeders(
             {each.feeder: _UNREADABLE_REASON for each in record.merged if each.feeder not in rows}
         )
         if not record.merged:
-            return table, (), record
+            return table, {}, record
         contributions = [rows[each.feeder] for each in record.merged]
         job = ParseJob(table, source, model.index, version.manifest.digest, False, contributions=contributions)
-        reply = await self._parsers.parse_table(job)
-        return reply.merged_table, reply.warnings, record
+        merged = (await self._parsers.parse_table(job)).merged
+        assert merged
+        counts = merged.ignored_row_counts
+        record = replace(record, ignored_row_counts=counts).exclude_feeders(
+            {each.feeder: _IGNORED_REASON for each in record.merged if counts.get(each.feeder) == each.row_count}
+        )
+        passed_keys = {
+            each.feeder: merged.check_keys[each.feeder] if each.model_number == version.number else frozenset()
+            for each in record.merged
+        }
+        return merged.table, passed_keys, record
 
     async def prefetch_rows(self, contributions: Collection[Contribution]) -> None:
         """Keep the rows of ``contributions`` in memory, the newest first, in place of all others."""

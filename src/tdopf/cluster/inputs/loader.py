@@ -9,25 +9,22 @@ from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
+from tdopf.cluster.inputs.limit_checker import LimitChecker
 from tdopf.cluster.inputs.parser_pool import ParseJob, ParserPool
 from tdopf.cluster.protocol.replication import format_feeder_key
+from tdopf.cluster.protocol.validation import ContributedChecks
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.formats.codec import decode_value
 from tdopf.formats.forecast.case_forecast import resolve_result_forecast
-from tdopf.formats.forecast.limit_rows import (
-    check_limit_rows,
-    compute_switching_key,
-    list_unchecked_overrides,
-    raise_row_problems,
-)
+from tdopf.formats.forecast.limit_rows import LimitChecks, list_limit_checks
 from tdopf.formats.forecast.reader import compute_forecast_digest
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.formats.grid.misread_models import describe_misreading, list_offset_tap_feeders, moves_tap_between_positions
 from tdopf.formats.grid.model_blobs import decode_feeder, decode_header
 from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
 from tdopf.model.errors import InputError
-from tdopf.model.forecast import FeederOverrides, Forecast
+from tdopf.model.forecast import Forecast
 from tdopf.model.grid import Feeder, GridHeader
 
 _FEEDERS_PER_FETCH = 32
@@ -62,10 +59,11 @@ class InputLoader:
         self.load_forecast = alru_cache(maxsize=2)(self._read_forecast)
         self.find_misreading = alru_cache(maxsize=2)(self._find_misreading)
         self._submissions: dict[tuple[ModelVersion, BlobRef, int], asyncio.Future[LoadedForecast]] = {}
-        # Consecutive forecasts repeat most switch states, so the last valid ones of each feeder need no circuit.
-        self._valid_switching: set[tuple[BlobRef, object]] = set()
+        self._limit_checker = LimitChecker(blobs)
 
-    async def validate_table(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
+    async def validate_table(
+        self, version: ModelVersion, table: bytes, source: str, contributed: ContributedChecks | None = None
+    ) -> tuple[str, ...]:
         """Return the warnings about ``table``, or raise ``InputError`` if it is no valid forecast for ``version``."""
         model = await self.load_model(version)
         job = ParseJob(
@@ -77,16 +75,18 @@ class InputLoader:
             stored_version=self._catalog.get_table_version(),
         )
         reply = await self._parsers.parse_table(job)
-        await self.check_limit_rows(model, reply.unchecked_overrides, source)
+        await self.check_limit_rows(model, reply.limit_checks, source, contributed)
         return reply.warnings
 
-    async def validate_submission(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
+    async def validate_submission(
+        self, version: ModelVersion, table: bytes, source: str, contributed: ContributedChecks | None = None
+    ) -> tuple[str, ...]:
         """Like ``validate_table``, and keep the newest forecast, so that ``load_forecast`` does not parse it again."""
         model, ref = await asyncio.gather(self.load_model(version), asyncio.to_thread(compute_blob_ref, table))
         parsing = asyncio.ensure_future(self._parse_forecast(model, table, source, TABLE_VERSION))
         self._submissions = {(version, ref, TABLE_VERSION): parsing}
         forecast = (await asyncio.shield(parsing)).forecast
-        await self.check_limit_rows(model, list_unchecked_overrides(forecast), source)
+        await self.check_limit_rows(model, await asyncio.to_thread(list_limit_checks, forecast), source, contributed)
         return forecast.warnings
 
     async def load_result_forecast(self, case: CaseRecord) -> Forecast:
@@ -99,27 +99,17 @@ class InputLoader:
     async def validate_stored_table(self, version: ModelVersion, ref: BlobRef, table_version: int) -> None:
         """Like ``validate_table``, with the parse that ``load_forecast`` makes."""
         forecast = (await self.load_forecast(version, ref, table_version)).forecast
-        await self.check_limit_rows(await self.load_model(version), list_unchecked_overrides(forecast), _STORED_SOURCE)
+        checks = await asyncio.to_thread(list_limit_checks, forecast)
+        await self.check_limit_rows(await self.load_model(version), checks, _STORED_SOURCE)
 
     async def check_limit_rows(
-        self, model: LoadedModel, unchecked: dict[int, FeederOverrides], source: str, *, is_whole_table: bool = True
+        self,
+        model: LoadedModel,
+        checks: dict[int, LimitChecks],
+        source: str,
+        contributed: ContributedChecks | None = None,
     ) -> None:
-        refs, problems = list(model.blobs.values()), []
-        keys = await asyncio.to_thread(
-            lambda: {(refs[k], compute_switching_key(each)): k for k, each in unchecked.items()}
-        )
-        indices = [index for key, index in keys.items() if key not in self._valid_switching]
-
-        def check_feeder(data: bytes, overrides: FeederOverrides) -> list[str]:
-            return check_limit_rows(decode_feeder(data), overrides, model.header.settings)
-
-        for start in range(0, len(indices), _FEEDERS_PER_FETCH):
-            batch = indices[start : start + _FEEDERS_PER_FETCH]
-            for data, index in zip(await self._blobs.get_many([refs[index] for index in batch]), batch, strict=True):
-                problems += await asyncio.to_thread(check_feeder, data, unchecked[index])
-        raise_row_problems(source, problems)
-        if keys and is_whole_table:
-            self._valid_switching = {key for key in keys if key[1] is not None}
+        await self._limit_checker.run_checks(model.header, list(model.blobs.values()), checks, source, contributed)
 
     async def _iterate_feeders(self, refs: Sequence[BlobRef]) -> AsyncIterator[Feeder]:
         for start in range(0, len(refs), _FEEDERS_PER_FETCH):

@@ -12,7 +12,6 @@ from tdopf.cluster.inputs.parser_process import (
     PARSE_TIMEOUT_SECONDS,
     ParseReply,
     ParseRequest,
-    compute_memory_limit,
     fork_launcher,
     receive_frame,
     send_frame,
@@ -113,8 +112,10 @@ class _Partition:
             _Parser(self._launcher).connection.close()
         except ConnectionError as error:
             raise ChildProcessError("the parser launcher has exited") from error
-        limits = f"{compute_memory_limit(len(job.table), job.index) >> 20} MiB or {PARSE_TIMEOUT_SECONDS} s"
-        raise ParserExitError(f"{job.source}: is corrupt, or decoding needs more than the limit of {limits}")
+        raise ParserExitError(
+            f"{job.source}: is corrupt, or decoding needs more than the limit of its memory or of "
+            f"{PARSE_TIMEOUT_SECONDS} s"
+        )
 
     def _take_parser(self) -> _Parser:
         """Prefer the process that ran last, which has the index and the memory at hand."""

@@ -16,13 +16,22 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from tdopf.formats.codec import decode_value, encode_value
-from tdopf.formats.forecast.contributions import FeederRows, merge_contributions, split_contribution
-from tdopf.formats.forecast.limit_rows import list_unchecked_overrides
+from tdopf.formats.forecast.contributions import (
+    FeederRows,
+    MergedRows,
+    add_check_keys,
+    merge_contributions,
+    split_contribution,
+)
+from tdopf.formats.forecast.intervals import MAX_ADVISORY_INTERVAL_COUNT
+from tdopf.formats.forecast.limit_rows import LimitChecks, list_limit_checks
 from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.forecast.rules import VALUE_COLUMNS
+from tdopf.formats.tables.parquet_input import read_parquet_shape
 from tdopf.memory_limit import limit_memory_growth
 from tdopf.model.element_index import GridIndex
 from tdopf.model.errors import InputError
-from tdopf.model.forecast import FeederOverrides, Forecast
+from tdopf.model.forecast import Forecast
 from tdopf.prctl import exit_with_parent, set_process_name
 
 logger = logging.getLogger(__name__)
@@ -32,6 +41,7 @@ PARSE_TIMEOUT_SECONDS = 60
 _BASE_MEMORY_BYTES = 512 << 20  # Half of it is for the threads' stacks.
 _MEMORY_PER_TABLE_BYTE = 24
 _MEMORY_PER_TARGET_BYTES = 1024
+_MEMORY_PER_ROW_BYTES, _MEMORY_PER_CELL_BYTES = 64, 16  # Of Parquet, whose size says little about its contents.
 _MAX_MEMORY_BYTES = 8 << 30
 _LENGTH = struct.Struct("<Q")
 
@@ -54,20 +64,20 @@ class ParseRequest(Struct, frozen=True):
 class ParseReply(Struct, frozen=True):
     forecast: Forecast | None = None
     problems: tuple[str, ...] = ()
-    # Of a reply without a forecast. The overrides are those that check_limit_rows must see, by feeder index.
-    warnings: tuple[str, ...] = ()
-    unchecked_overrides: dict[int, FeederOverrides] = {}
+    warnings: tuple[str, ...] = ()  # This and the next are those of a reply without a forecast.
+    limit_checks: dict[int, LimitChecks] = {}  # By feeder index.
     feeder_rows: list[FeederRows] = []  # Of a contribution.
-    merged_table: bytes = b""  # Of a request with contributions. Only ``warnings`` is set besides.
+    merged: MergedRows | None = None  # Of a request with contributions.
     is_last: bool = False  # The parser ran out of memory or threads, and exits.
     resource_error: str = ""  # The cause, if that is a limit of the host and not the table's memory limit.
 
 
-def compute_memory_limit(table_bytes: int, index: GridIndex) -> int:
-    """Return the bytes that a parse may allocate. A valid table has at most a few rows for each target."""
-    limit = (
-        _BASE_MEMORY_BYTES + _MEMORY_PER_TABLE_BYTE * table_bytes + _MEMORY_PER_TARGET_BYTES * len(index.target_kind)
-    )
+def compute_memory_limit(table_bytes: int, index: GridIndex, row_count: int = 0, column_count: int = 0) -> int:
+    """Return the bytes that a parse may allocate. A valid table has about one row for each target and interval."""
+    target_count = len(index.target_kind)
+    row_bytes = _MEMORY_PER_ROW_BYTES + _MEMORY_PER_CELL_BYTES * min(column_count, len(VALUE_COLUMNS))
+    limit = _BASE_MEMORY_BYTES + _MEMORY_PER_TABLE_BYTE * table_bytes + _MEMORY_PER_TARGET_BYTES * target_count
+    limit += row_bytes * min(row_count, target_count * (MAX_ADVISORY_INTERVAL_COUNT + 1))
     return min(limit, _MAX_MEMORY_BYTES)
 
 
@@ -152,23 +162,28 @@ def _can_start_thread() -> bool:
 
 def _process_table(request: ParseRequest, table: bytes, index: GridIndex) -> ParseReply:
     if request.contributions:
-        merged_table, warnings = merge_contributions(table, request.contributions, index, request.source)
-        return ParseReply(merged_table=merged_table, warnings=warnings)
+        return ParseReply(merged=merge_contributions(table, request.contributions, index, request.source))
     feeder_rows = split_contribution(table, index, request.source) if request.is_contribution else []
     forecast = parse_forecast(table, index, request.source, request.table_version, request.stored_version)
     if request.returns_forecast:
         return ParseReply(forecast)
-    unchecked = list_unchecked_overrides(forecast)
-    return ParseReply(warnings=forecast.warnings, unchecked_overrides=unchecked, feeder_rows=feeder_rows)
+    checks = list_limit_checks(forecast)
+    keys = {index.header.feeder_names[feeder]: own_checks for feeder, own_checks in checks.items()}
+    feeder_rows = [add_check_keys(each, keys[each.feeder]) if each.feeder in keys else each for each in feeder_rows]
+    return ParseReply(warnings=forecast.warnings, limit_checks=checks, feeder_rows=feeder_rows)
 
 
 def _answer_request(connection: socket.socket, request: ParseRequest, index: GridIndex) -> bool:
     """Return whether this process can parse another table."""
     table = receive_frame(connection)
-    memory_limit = compute_memory_limit(len(table) + sum(len(rows.data) for rows in request.contributions), index)
+    byte_count = len(table) + sum(len(rows.data) for rows in request.contributions)
+    memory_limit = compute_memory_limit(byte_count, index)
     signal.alarm(PARSE_TIMEOUT_SECONDS)
     is_own_limit = False
     try:
+        if not request.is_contribution:
+            with limit_memory_growth(memory_limit) as is_own_limit:
+                memory_limit = compute_memory_limit(byte_count, index, *read_parquet_shape(table))
         with limit_memory_growth(memory_limit) as is_own_limit:
             reply = _process_table(request, table, index)
     except InputError as error:

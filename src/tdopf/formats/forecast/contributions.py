@@ -1,6 +1,6 @@
 """Contributions: the forecast rows that an operator sends for its feeders, and their merge into the region's table."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import cache
@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from tdopf.formats.forecast.intervals import (
     OFFSET_COLUMN,
@@ -18,12 +18,13 @@ from tdopf.formats.forecast.intervals import (
     list_advisory_offsets,
     merge_cells,
 )
+from tdopf.formats.forecast.limit_rows import CHECK_KEY_BYTES
 from tdopf.formats.forecast.names import describe_row, resolve_rows
 from tdopf.formats.forecast.reader import parse_forecast_table
 from tdopf.formats.forecast.rules import VALUE_COLUMNS
 from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.formats.tables.reader import ColumnKind
+from tdopf.formats.tables.reader import WARNINGS_KEY, ColumnKind
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
 from tdopf.model.grid import GridHeader
@@ -32,6 +33,8 @@ from tdopf.model.transmission import TransmissionNetwork
 
 _THREAD_COUNT = 4
 _ROW_GROUP_ROW_COUNT = 1 << 17  # The reader decodes row groups in parallel.
+_CHUNK_ROW_COUNT = 1 << 14
+_CHECK_KEYS = b"check_keys"  # In the metadata of ``FeederRows.data``.
 _STAND_IN_CASE = """
 function mpc = stand_in
 mpc.version = '2';
@@ -47,6 +50,12 @@ class FeederRows(Struct, frozen=True):
     feeder: str
     row_count: int
     data: bytes  # An Arrow stream with ``element``, and those columns of a forecast that have values, as floats.
+
+
+class MergedRows(Struct, frozen=True):
+    table: bytes
+    ignored_row_counts: dict[str, int]  # By feeder: its rows with an offset that the region's table lacks, if any.
+    check_keys: dict[str, frozenset[bytes]]  # By feeder: the ``LimitChecks`` that its rows have passed by themselves.
 
 
 def build_contributor_index(header: GridHeader, feeders: dict[str, FeederIndex]) -> GridIndex:
@@ -91,6 +100,16 @@ def split_contribution(data: bytes, index: GridIndex, source: str) -> list[Feede
     ]
 
 
+def add_check_keys(rows: FeederRows, keys: Iterable[bytes]) -> FeederRows:
+    table = _open_rows(rows).read_all().replace_schema_metadata({_CHECK_KEYS: b"".join(keys)})
+    return structs.replace(rows, data=_encode_rows(table))
+
+
+def _read_check_keys(table: pa.Table) -> frozenset[bytes]:
+    joined = (table.schema.metadata or {}).get(_CHECK_KEYS, b"")
+    return frozenset(joined[start : start + CHECK_KEY_BYTES] for start in range(0, len(joined), CHECK_KEY_BYTES))
+
+
 def _has_values(table: pa.Table, name: str) -> bool:
     return name in table.column_names and table[name].null_count < len(table)
 
@@ -103,27 +122,28 @@ def _encode_rows(table: pa.Table) -> bytes:
     return sink.getvalue().to_pybytes()
 
 
-def _decode_rows(contributions: Sequence[FeederRows]) -> pa.Table:
-    options = pa.ipc.IpcReadOptions(use_threads=False)
-    parts = [pa.ipc.open_stream(each.data, options=options).read_all() for each in contributions]
+def _open_rows(rows: FeederRows) -> pa.RecordBatchStreamReader:
+    return pa.ipc.open_stream(rows.data, options=pa.ipc.IpcReadOptions(use_threads=False))
+
+
+def _decode_rows(contributions: Sequence[FeederRows]) -> tuple[pa.Table, dict[str, frozenset[bytes]]]:
+    """Return the rows of all ``contributions``, and ``MergedRows.check_keys``."""
+    parts, feeders = [_open_rows(each).read_all() for each in contributions], [each.feeder for each in contributions]
     table = pa.concat_tables(parts, promote_options="default").combine_chunks()
     owners = np.repeat(np.arange(len(parts), dtype=np.int32), list(map(len, parts)))
-    return table.append_column(
-        "feeder", pa.DictionaryArray.from_arrays(owners, [each.feeder for each in contributions])
-    )
+    table = table.append_column("feeder", pa.DictionaryArray.from_arrays(owners, feeders))
+    return table, dict(zip(feeders, map(_read_check_keys, parts), strict=True))
 
 
-def merge_contributions(
-    data: bytes, contributions: Sequence[FeederRows], index: GridIndex, source: str
-) -> tuple[bytes, tuple[str, ...]]:
-    """Return the forecast ``data`` with ``contributions`` as Parquet, and the warnings about the file ``data``.
+def merge_contributions(data: bytes, contributions: Sequence[FeederRows], index: GridIndex, source: str) -> MergedRows:
+    """Return the forecast ``data`` with ``contributions`` as Parquet, which keeps the warnings about the file ``data``.
 
     A contributed row replaces, cell by cell, the row that has the same names and offset, as a later interval's row
     does. Any other is appended, unless ``data`` lacks its offset. Every row of ``data`` keeps its number.
     """
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         decoding = executor.submit(_decode_rows, contributions)
-        parsed, own = parse_forecast_table(data, source), decoding.result()
+        parsed, (own, check_keys) = parse_forecast_table(data, source), decoding.result()
         region, count = parsed.data, len(parsed.data)
         used_names = [name for name in VALUE_COLUMNS if _has_values(region, name) or _has_values(own, name)]
         joins = {name: executor.submit(_join_names, region[name], own[name]) for name in ("feeder", "element")}
@@ -138,27 +158,51 @@ def merge_contributions(
     positions[appended] = count + np.arange(len(appended))
 
     clear_source_fillers(own_cells, rows.target[count:], index)
-    if not is_kept.all():
-        own_cells, positions = {name: values[is_kept] for name, values in own_cells.items()}, positions[is_kept]
-    cells = merge_cells(region_cells, own_cells, positions, count + len(appended))
+    order = np.flatnonzero(is_kept)[np.argsort(positions[is_kept], kind="stable")]
+    positions = positions[order]
+    changed_cells = merge_cells(
+        {name: values[positions[positions < count]] for name, values in region_cells.items()},
+        {name: values[order] for name, values in own_cells.items()},
+        np.arange(len(order)),
+        len(order),
+    )
 
     merged = pa.concat_tables([names.slice(0, count), names.take(count + appended)])
     if region_offsets.any():
         merged = merged.append_column(OFFSET_COLUMN, pa.array(np.append(region_offsets, own_offsets[appended])))
-    for name, values in cells.items():
-        column = pa.array(values, from_pandas=True)
-        is_boolean = VALUE_COLUMNS[name].kind is ColumnKind.BOOLEAN
-        merged = merged.append_column(name, column.cast(pa.bool_()) if is_boolean else column)
+    for name, values in region_cells.items():
+        merged = merged.append_column(name, _build_column(name, values, positions, changed_cells[name], len(merged)))
+    ignored = pc.value_counts(own["feeder"].filter(~is_kept).cast(pa.string())).to_pylist()
+    table = _encode_table(merged, [text.removeprefix(f"{source}: ") for text in parsed.warnings])
+    return MergedRows(table, {each["values"]: each["counts"] for each in ignored}, check_keys)
+
+
+def _build_column(
+    name: str, region_values: FloatArray, positions: IntegerArray, changed_values: FloatArray, row_count: int
+) -> pa.ChunkedArray:
+    """Return ``region_values`` with ``changed_values`` at the sorted ``positions``. Empty chunks share their memory."""
+    arrow_type = pa.bool_() if VALUE_COLUMNS[name].kind is ColumnKind.BOOLEAN else pa.float64()
+    chunks, nulls = [], pa.nulls(_CHUNK_ROW_COUNT, arrow_type)
+    for start in range(0, row_count, _CHUNK_ROW_COUNT):
+        values = np.full(min(_CHUNK_ROW_COUNT, row_count - start), np.nan)
+        own_values = region_values[start : start + _CHUNK_ROW_COUNT]
+        values[: len(own_values)] = own_values
+        changed = slice(*np.searchsorted(positions, (start, start + _CHUNK_ROW_COUNT)))
+        values[positions[changed] - start] = changed_values[changed]
+        is_empty = np.isnan(values).all()
+        chunks.append(nulls[: len(values)] if is_empty else pa.array(values, from_pandas=True).cast(arrow_type))
+    return pa.chunked_array(chunks, arrow_type)
+
+
+def _encode_table(table: pa.Table, warnings: list[str]) -> bytes:
     sink = pa.BufferOutputStream()
-    pq.write_table(
-        merged,
-        sink,
-        _ROW_GROUP_ROW_COUNT,
-        use_dictionary=names.column_names,
-        write_statistics=False,
-        store_schema=False,
-    )
-    return sink.getvalue().to_pybytes(), parsed.warnings
+    with pq.ParquetWriter(
+        sink, table.schema, use_dictionary=["feeder", "element"], write_statistics=False, store_schema=False
+    ) as writer:
+        writer.write_table(table, _ROW_GROUP_ROW_COUNT)
+        if warnings:
+            writer.add_key_value_metadata({WARNINGS_KEY: "\n".join(warnings).encode(errors="replace")})
+    return sink.getvalue().to_pybytes()
 
 
 def _convert_values(table: pa.Table, names: list[str]) -> tuple[FloatArray, dict[str, FloatArray]]:

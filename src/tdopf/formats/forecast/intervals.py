@@ -71,16 +71,19 @@ def iterate_advisory_tables(table: pa.Table, offsets: FloatArray, index: GridInd
     keys = assign_keys(rows, index)
     positions = np.full(keys.max() + 1, NOT_FOUND, np.int64)  # By key: the index into source_rows and cells.
     source_rows, names = np.empty(0, np.int64), rows.names.combine_chunks()
-    columns = {name: table[name].cast(pa.float64()).to_numpy() for name in _list_used_columns(table)}
-    is_kept = _remove_binding_values(columns, len(table))
-    clear_source_fillers(columns, rows.target, index)
-    cells = {name: np.empty(0) for name in columns}
+    values_table = table.select(_list_used_columns(table))
+    cells = {name: np.empty(0) for name in values_table.column_names if name not in _BINDING_COLUMNS}
     for offset in [0.0, *list_advisory_offsets(offsets)]:
-        own_rows = np.flatnonzero((offsets == offset) & is_kept)
+        own_rows = np.flatnonzero(is_own := offsets == offset)
+        own_table = values_table.filter(is_own)
+        columns = {name: own_table[name].cast(pa.float64()).to_numpy() for name in own_table.column_names}
+        is_kept = _remove_binding_values(columns, len(own_rows))
+        clear_source_fillers(columns, rows.target[own_rows], index)
+        own_rows = own_rows[is_kept]
         own_positions, row_count = _assign_positions(positions, keys[own_rows], len(source_rows))
         source_rows = np.pad(source_rows, (0, row_count - len(source_rows)))
         source_rows[own_positions] = own_rows
-        own_cells = {name: values[own_rows] for name, values in columns.items()}
+        own_cells = {name: values[is_kept] for name, values in columns.items()}
         cells = merge_cells(cells, own_cells, own_positions, row_count)
         if offset:
             merged = names.take(source_rows).append_column(SOURCE_ROW_COLUMN, pa.array(source_rows))

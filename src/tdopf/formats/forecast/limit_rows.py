@@ -4,11 +4,13 @@ A full-scale grid has five million of those, so ``GridIndex`` does not list them
 checked against the circuits of only the feeders that they name.
 """
 
+import hashlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 import numpy as np
+from msgspec import msgpack
 
 from tdopf.formats.forecast.names import ResolvedRows, describe_row
 from tdopf.formats.forecast.rules import VALUE_COLUMNS, check_limit_cell
@@ -16,14 +18,19 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.feeder_limits import LimitRow, find_row_problems
-from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, join_advisory_overrides
+from tdopf.model.forecast import FeederOverrides, Forecast, OverrideTable, apply_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from tdopf.model.name_hashing import NOT_FOUND
-from tdopf.model.switching import SwitchStates, build_whole_feeder, find_switching_problems
+from tdopf.model.switching import build_whole_feeder, find_switching_problems
 
 _COLUMN_NAMES = LimitRow._fields[2:]
 _DEVICE_CLASSES = (ElementClass.TRANSFORMER, ElementClass.CAPACITOR)
 _CLASS_NAMES = {name for column in _COLUMN_NAMES for name in VALUE_COLUMNS[column].feeder_classes}
+_BAND_COLUMNS = ("voltage_min_pu", "voltage_max_pu", "voltage_margin_pu")
+CHECK_KEY_BYTES = 16
+
+# The distinct checks of one feeder's rows in all intervals, by a digest of all that each depends on besides the feeder.
+LimitChecks = dict[bytes, FeederOverrides]
 
 
 def extract_limit_rows(
@@ -83,41 +90,60 @@ def _check_row(row: LimitRow, *, is_wildcard: bool) -> Iterator[str]:
             yield from check_limit_cell(name, value, class_name)
 
 
-def has_named_rows(limit_rows: tuple[LimitRow, ...]) -> bool:
-    return not all(row.is_class for row in limit_rows)
+def list_limit_checks(forecast: Forecast) -> dict[int, LimitChecks]:
+    """Return what ``check_limit_rows`` must see, by feeder index. Intervals that inherit their rows add nothing."""
+    checks: dict[int, LimitChecks] = defaultdict(dict)
+    seen = set[tuple[int, bytes, bytes]]()
+    for table in (each.feeders for each in (forecast, *forecast.advisory) if each.feeders.limit_rows):
+        for index, rows in table.limit_rows.items():
+            if (identity := (index, msgpack.encode(rows), _encode_feeder_limits(table, index))) not in seen:
+                seen.add(identity)
+                for dependencies, overrides in _split_checks(table, index):
+                    key = hashlib.blake2b(msgpack.encode(dependencies), digest_size=CHECK_KEY_BYTES).digest()
+                    checks[index].setdefault(key, overrides)
+    return dict(sorted(checks.items()))
 
 
-def list_unchecked_overrides(forecast: Forecast) -> dict[int, FeederOverrides]:
-    """Return the overrides that ``check_limit_rows`` must see, by feeder index."""
-    feeders = join_advisory_overrides(forecast)
-    indices = {
-        index
-        for table in (feeders, *feeders.advisory)
-        for index, rows in table.limit_rows.items()
-        if has_named_rows(rows)
-    }
-    return {index: feeders[index] for index in sorted(indices)}
-
-
-def compute_switching_key(overrides: FeederOverrides) -> frozenset[SwitchStates] | None:
-    """Return all that ``check_limit_rows`` depends on besides the feeder, or None if a named row has a limit."""
-    intervals = [interval.limit_rows for interval in (overrides, *overrides.advisory)]
-    if any(row.has_limit and not row.is_class for rows in intervals for row in rows):
-        return None
-    return frozenset(
-        tuple((row.element, row.in_service == 1) for row in rows if not row.is_class) for rows in intervals
+def _encode_feeder_limits(table: OverrideTable, index: int) -> bytes:
+    columns = (table.columns.get(name) for name in (*_BAND_COLUMNS, "ampacity_scale"))
+    return b",".join(
+        each.words[each.offsets[index] : each.offsets[index + 1]].tobytes() if each else b"" for each in columns
     )
 
 
-def check_limit_rows(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> list[str]:
+def _split_checks(table: OverrideTable, index: int) -> Iterator[tuple[object, FeederOverrides]]:
+    """Yield the checks of the switch states, the ratings and the bus voltages, each after what it depends on."""
+
+    def get_limit(name: str) -> float:
+        return float(next(iter(table.columns[name].unpack_array(index)), np.nan)) if name in table.columns else np.nan
+
+    rows = [row for row in table.limit_rows[index] if not row.is_class]
+    if switches := tuple(
+        LimitRow(row.row_index, row.element, np.nan, np.nan, np.nan, row.in_service)
+        for row in rows
+        if not np.isnan(row.in_service)
+    ):
+        yield ("switches", sorted((row.element, row.in_service) for row in switches)), FeederOverrides({}, switches)
+    limits = [row._replace(in_service=np.nan) for row in rows if row.has_limit]
+    if ratings := tuple(row for row in limits if not np.isnan(row.rating_scale)):
+        scale = get_limit("ampacity_scale")
+        overrides = FeederOverrides({"ampacity_scale": np.array([scale])}, ratings)
+        yield ("ratings", sorted(row.element for row in ratings), scale == 0 or scale == np.inf), overrides
+    if buses := tuple(row for row in limits if np.isnan(row.rating_scale)):
+        band = {name: get_limit(name) for name in _BAND_COLUMNS}
+        overrides = FeederOverrides({name: np.array([value]) for name, value in band.items()}, buses)
+        yield ("buses", sorted(repr(row[1:]) for row in buses), repr(band)), overrides
+
+
+def check_limit_rows(feeder: Feeder, checks: Iterable[FeederOverrides], settings: GridSettings) -> list[str]:
     """Return the problems that only the feeder's circuit shows."""
-    rows = overrides.limit_rows
-    found = list(find_switching_problems(feeder, rows))
-    if any(row.has_limit for row in rows):
-        whole = build_whole_feeder(feeder)
-        found += find_row_problems(whole.circuit, apply_overrides(whole, overrides, settings), rows)
-    messages = [f"{describe_row(row.row_index, feeder.name, row.element)}: {reason}" for row, reason in found]
-    messages += [text for advisory in overrides.advisory for text in check_limit_rows(feeder, advisory, settings)]
+    found: list[tuple[LimitRow, str]] = []
+    for overrides in checks:
+        found += find_switching_problems(feeder, rows := overrides.limit_rows)
+        if any(row.has_limit for row in rows):
+            whole = build_whole_feeder(feeder)
+            found += find_row_problems(whole.circuit, apply_overrides(whole, overrides, settings), rows)
+    messages = (f"{describe_row(row.row_index, feeder.name, row.element)}: {reason}" for row, reason in found)
     return list(dict.fromkeys(messages))
 
 

@@ -30,7 +30,7 @@ from tdopf.formats.forecast.joined_buses import merge_joined_rows
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
     extract_limit_rows,
-    list_unchecked_overrides,
+    list_limit_checks,
     raise_row_problems,
 )
 from tdopf.formats.forecast.live_state import apply_live_state, apply_measured_voltages, check_dc_losses
@@ -157,7 +157,7 @@ def read_forecast_with_digest(path: Path | None, grid: Grid) -> tuple[Forecast |
         return None, compute_forecast_digest(b"")
     data = read_file(path)
     forecast = parse_forecast(data, index_grid(grid), str(path))
-    named = [(grid.feeders[index], overrides) for index, overrides in list_unchecked_overrides(forecast).items()]
+    named = [(grid.feeders[index], checks.values()) for index, checks in list_limit_checks(forecast).items()]
     raise_row_problems(str(path), [text for pair in named for text in check_limit_rows(*pair, grid.header.settings)])
     return forecast, compute_forecast_digest(data)
 
@@ -205,7 +205,7 @@ def parse_forecast(
 ) -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem.
 
-    The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``. During an upgrade, a table
+    The caller must still pass each of ``list_limit_checks`` to ``check_limit_rows``. During an upgrade, a table
     is checked by the newest rules but solved by those of ``stored_version``, so it must not need later ones.
     """
     table = parse_forecast_table(data, source, table_version)

@@ -13,6 +13,7 @@ from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.model.errors import InputError
 
 MAX_ROW_COUNT = 50_000_000
+PARQUET_MAGIC = b"PAR1"
 
 _SAMPLE_ROW_COUNT = 16384
 
@@ -22,6 +23,15 @@ def copy_to_arrow(data: bytes) -> pa.Buffer:
     buffer = pa.allocate_buffer(len(data))
     pa.FixedSizeBufferWriter(buffer).write(data)
     return buffer
+
+
+def read_parquet_shape(data: bytes) -> tuple[int, int]:
+    """Return the declared counts of rows and columns; zeros unless ``data`` is Parquet."""
+    with suppress(pa.ArrowException, OSError, UnicodeDecodeError):
+        if data.startswith(PARQUET_MAGIC):
+            metadata = pq.read_metadata(pa.BufferReader(data))
+            return max(metadata.num_rows, 0), metadata.num_columns
+    return 0, 0
 
 
 class ParquetInput:

@@ -31,7 +31,7 @@ from tdopf.formats.tables.cells import (
     remove_thousands_separator,
     trim_text,
 )
-from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
+from tdopf.formats.tables.parquet_input import PARQUET_MAGIC, ParquetInput, copy_to_arrow
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.resource_errors import raise_if_resource_error
 from tdopf.formats.tables.row_checks import abbreviate_cells, check_rows
@@ -39,7 +39,10 @@ from tdopf.formats.tables.synonyms import find_meant_column, is_time_offset
 from tdopf.model.errors import InputError
 from tdopf.model.identifiers import normalize_name
 
-_PARQUET_MAGIC = b"PAR1"
+# The key of the Parquet metadata in which a rewritten table keeps the warnings about its original, one in each line.
+WARNINGS_KEY = b"tdopf.warnings"
+
+_MAX_WARNINGS_BYTES = 1 << 14
 _DELIMITERS = ",;\t|"
 _CSV_BLOCK_BYTES = 4 << 20
 _MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
@@ -128,10 +131,10 @@ def parse_table(
     rows, and ``ignores_synonyms`` that for other names of ``columns``. With ``reads_plain_numbers``, a duration is its
     count of ticks, and a whole number has no thousands separator.
     """
-    problems, warnings = ProblemList(source), []
+    problems, warnings = ProblemList(source), list[str]()
     try:
-        if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
-            (cells, header), delimiter = _read_parquet(data, source, columns, ignores_synonyms), ","
+        if data[: len(PARQUET_MAGIC)] == PARQUET_MAGIC:
+            (cells, header, warnings), delimiter = _read_parquet(data, source, columns, ignores_synonyms), ","
         else:
             header, delimiter, body_offset = _find_header(data, source, columns)
             matched = _match_header(header, source, columns, ignores_synonyms)
@@ -164,12 +167,15 @@ def parse_table(
 
 def _read_parquet(
     data: bytes, source: str, columns: Sequence[Column], ignores_synonyms: bool
-) -> tuple[pa.Table, list[str]]:
+) -> tuple[pa.Table, list[str], list[str]]:
+    """Return the cells, the header and the stored warnings."""
     file = ParquetInput(data, source)
     header = file.schema.names
     matched = _match_header(header, source, columns, ignores_synonyms)
     cells = file.read_columns([header[position] for position in matched])
-    return pa.table(cells.columns, [column.name for column in matched.values()]), header
+    stored = (file.schema.metadata or {}).get(WARNINGS_KEY, b"")[:_MAX_WARNINGS_BYTES]
+    warnings = [f"{source}: {line.decode(errors='replace')}" for line in stored.splitlines()]
+    return pa.table(cells.columns, [column.name for column in matched.values()]), header, warnings
 
 
 def _read_csv(

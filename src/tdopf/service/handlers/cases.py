@@ -25,6 +25,7 @@ from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
 from tdopf.cluster.catalog.study_queue import check_repetition
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.protocol.validation import ContributedChecks
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
@@ -89,8 +90,10 @@ async def submit_forecast(
         if plan.new_revision is None:
             case_id = format_case_id(forecast_time, revision or 0)
             raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
-        ingest_table = partial(_validate_and_store, gateway, record, file_name=file_name)
-        merged, warnings = await ingest_forecast(gateway, record, table, file_name, await contributions, ingest_table)
+        ingest_table = partial(_validate_and_store, gateway, record)
+        merged, warnings = await ingest_forecast(
+            gateway, record, table, file_name, deadline, await contributions, ingest_table
+        )
     case = await gateway.catalog.accept_forecast(
         record.id,
         forecast_time,
@@ -396,7 +399,7 @@ async def receive_table(
 
 
 async def _validate_and_store(
-    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str
+    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, contributed: ContributedChecks | None = None
 ) -> tuple[BlobRef, tuple[str, ...]]:
     """Return the stored table and its warnings.
 
@@ -405,9 +408,9 @@ async def _validate_and_store(
     await check_model_is_current(gateway, grid)
     with gateway.reserve_validation(grid.name):
         if get_work_class() is not WorkClass.PRIORITY:
-            warnings = await gateway.inputs.validate_table(grid, table, file_name)
+            warnings = await gateway.inputs.validate_table(grid, table, file_name, contributed)
             return await gateway.table_writer.write_table(table), warnings
         if gateway.catalog.get_table_version() < TABLE_VERSION:  # The leader validates by the newest rules only.
-            warnings = await gateway.inputs.validate_table(grid, table, file_name)
+            warnings = await gateway.inputs.validate_table(grid, table, file_name, contributed)
             return await gateway.context.blobs.put(table), warnings
-        return await ingest_priority_table(gateway.context, gateway.inputs, grid, table, file_name)
+        return await ingest_priority_table(gateway.context, gateway.inputs, grid, table, file_name, contributed)

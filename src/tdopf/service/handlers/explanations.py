@@ -58,7 +58,7 @@ async def get_comparison(
         branches = await gateway.derived_files.read_file(case, BRANCHES_FILE)
         return dict(zip(names, contents, strict=True)) | {BRANCHES_FILE: branches}
 
-    with gateway.comparisons.reserve():
+    async with gateway.reserve_comparison():
         cases = [await gateway.find_result(grid, name) for name in (base, time)]
         # These reads also work without a quorum, where no GridId can be resolved. The first one is repeated instead.
         if (await gateway.find_case(grid, cases[0].case_id)).accepted_at != cases[0].accepted_at:

@@ -14,6 +14,7 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.result.files import decode_table
+from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.result_tables import BOUNDARIES, DERS, DEVICES, SHEDDING, ResultTable
 from tdopf.model.solution import FeederSolution
 from tdopf.service.handlers.parameters import CaseName, FeederName, GridName, Wait
@@ -43,13 +44,14 @@ async def wait_for_feeder_setpoints(
 ) -> web.Response:
     """Get one feeder's setpoints in the newest published forecast, with their time and staleness.
 
-    The read is linearizable. The `ETag` changes with the case and with its staleness. With `wait`, the request is held
-    until the tag is not in `If-None-Match`.
+    The read is linearizable. The `ETag` changes with the result and with its staleness. With `wait`, the request is
+    held until the tag is not in `If-None-Match`.
     """
-    hides_failure = bool(PRINCIPAL.get().feeders)
+    hides_failure = not PRINCIPAL.get().reads_whole_grids
 
     def format_etag(latest: Latest) -> str:  # It runs in the task of whichever request reads for all.
-        return format_setpoints_etag(latest.case.case_id, get_stale_reason(latest, hides_failure=hides_failure))
+        reason = get_stale_reason(latest, hides_failure=hides_failure)
+        return format_setpoints_etag(latest.case.case_id, reason, latest.manifest.summary["digest"])
 
     record, min_model_number = await gateway.catalog.get_grid(grid), 0
     await gateway.inputs.find_model_feeder(grid, record.model, feeder)
@@ -77,11 +79,12 @@ async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName,
 @ROUTES.add("GET", f"{_PATH}/voltages", Access.READ, reach=Reach.FEEDER, other_statuses=(410,))
 async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> VoltageProfile:
     """Get one feeder's node voltages, with their distance from the source."""
-    case = await gateway.find_result(grid, time)
-    feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
-    node_part = await gateway.catalog.read_node_part(case, feeder_index)
-    model, conditions = await gateway.inputs.load_feeder(case, feeder_index)
-    return await gateway.compute_view(build_voltage_profile, model, conditions, node_part)
+    async with gateway.reserve_view() as compute_view:
+        case = await gateway.find_result(grid, time)
+        feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
+        node_part = await gateway.catalog.read_node_part(case, feeder_index)
+        model, conditions = await gateway.inputs.load_feeder(case, feeder_index, compute_view)
+        return await compute_view(build_voltage_profile, model, conditions, node_part)
 
 
 @ROUTES.add(
@@ -94,11 +97,20 @@ async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, 
 )
 async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> web.Response:
     """Export a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
-    case = await gateway.find_result(grid, time)
-    feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
-    setpoints = await _read_setpoints(gateway, case, feeder.lower())
-    model, conditions = await gateway.inputs.load_feeder(case, feeder_index)
-    nodes = decode_table(await gateway.catalog.read_node_part(case, feeder_index))
+    async with gateway.reserve_view() as compute_view:
+        case = await gateway.find_result(grid, time)
+        feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
+        setpoints = await _read_setpoints(gateway, case, feeder.lower())
+        node_part = await gateway.catalog.read_node_part(case, feeder_index)
+        model, conditions = await gateway.inputs.load_feeder(case, feeder_index, compute_view)
+        body = await compute_view(_encode_script, model, conditions, setpoints, node_part)
+    return web.Response(
+        body=body, content_type="text/plain", charset="windows-1252" if model.circuit.spellings else "utf-8"
+    )
+
+
+def _encode_script(model: Feeder, conditions: FeederConditions, setpoints: FeederSetpoints, node_part: bytes) -> bytes:
+    nodes = decode_table(node_part)
     solution = FeederSolution(
         voltage_pu=nodes["vm_pu"].to_numpy() * np.exp(1j * np.radians(nodes["va_deg"].to_numpy())),
         der_p_kw=np.array([der.p_kw for der in setpoints.ders]),
@@ -106,11 +118,7 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
         device_setting=np.array([device.setting for device in setpoints.devices]),
         shed_fraction=setpoints.shed_fraction,
     )
-    script = await gateway.compute_view(format_setpoint_script, model, conditions, solution, setpoints.vm_pu)
-    body = script.encode(errors="surrogateescape")
-    return web.Response(
-        body=body, content_type="text/plain", charset="windows-1252" if model.circuit.spellings else "utf-8"
-    )
+    return format_setpoint_script(model, conditions, solution, setpoints.vm_pu).encode(errors="surrogateescape")
 
 
 async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:
@@ -127,4 +135,5 @@ async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) 
         with suppress(BlobNotFoundError):  # The setpoints matter more.
             statuses = await gateway.results.read_contribution_statuses(case.contributions)
             fields["contribution"] = statuses.get(feeder_name)
+    fields["result_digest"] = (await gateway.catalog.read_result_manifest(case)).summary["digest"]
     return msgspec.convert(fields | {"ders": ders, "devices": devices, "case_id": case.case_id}, FeederSetpoints)

@@ -32,7 +32,7 @@ async def cancel_request(gateway: Gateway, request_id: HeaderRequestId) -> None:
     For seven days, no request with this `Tdopf-Request-Id` header changes anything, on any gateway. What it has
     already changed stays. A named token cancels only its own requests.
     """
-    if PRINCIPAL.get().feeders:
+    if "study" not in PRINCIPAL.get().actions or PRINCIPAL.get().feeders:
         gateway.admission.admit_cancellation(PRINCIPAL.get().name)
     await cancellations.cancel_request(gateway.context.etcd, _qualify_request_id(request_id))
 

@@ -21,6 +21,7 @@ from tdopf.api.types import (
     Summary,
     TableInfo,
     format_latest_etag,
+    is_known_etag,
 )
 from tdopf.cluster.catalog.catalog import Latest
 from tdopf.cluster.catalog.errors import ExpiredError, NotFoundError
@@ -210,7 +211,7 @@ async def poll_latest(
     def is_new(latest: Latest | NotFoundError) -> bool:
         if not isinstance(latest, Latest) or latest.case.model.number < min_model_number:
             return False
-        return known_etags.isdisjoint((format_etag(latest), "*"))
+        return not is_known_etag(format_etag(latest), known_etags)
 
     latest = await gateway.long_polls.poll_until(request, grid, read_latest, is_new, wait, shared_path="latest")
     if isinstance(latest, NotFoundError):
@@ -238,7 +239,7 @@ async def _send_csv(gateway: Gateway, request: web.Request, table: bytes) -> web
 
 
 def _format_etag(latest: Latest) -> str:
-    return format_latest_etag(latest.manifest.summary["digest"], latest.stale_reason)
+    return format_latest_etag(latest.manifest.summary["digest"], latest.stale_reason, latest.case.revision)
 
 
 def _select_binding_limits(data: bytes, feeder: str | None, limit: int, kind: str | None = None) -> BindingLimits:

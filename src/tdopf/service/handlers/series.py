@@ -67,7 +67,7 @@ async def get_series(gateway: Gateway, grid: GridName, element: _Element, start:
         ]
 
     rows = []
-    with gateway.comparisons.reserve():
+    async with gateway.reserve_comparison():
         for offset in range(0, len(cases), _CASES_PER_FETCH):
             batch = cases[offset : offset + _CASES_PER_FETCH]
             files = await asyncio.gather(*(gateway.catalog.read_result_file(case, table.file_name) for case in batch))

@@ -1,0 +1,32 @@
+"""One token's backlog of views delays no other token's, and gets no other token refused."""
+
+import asyncio
+
+import pytest
+
+from tdopf.service.errors import HttpError
+from tdopf.service.limits import TokenQueues
+from tdopf.service.permissions import PRINCIPAL, create_principal
+
+
+def test_backlog_of_one_token_takes_only_its_own_turns():
+    queues, started = TokenQueues("views", max_pending_count=10, turn_count=2), []
+
+    async def hold_turn(name, is_released):
+        PRINCIPAL.set(create_principal(name, ["read"]))
+        async with queues.take_turn():
+            started.append(name)
+            await is_released.wait()
+
+    async def run_requests():
+        is_released = asyncio.Event()
+        tasks = [asyncio.create_task(hold_turn(name, is_released)) for name in ["busy"] * 10 + ["other"]]
+        await asyncio.sleep(0)
+        assert started == ["busy", "busy", "other"]
+        with pytest.raises(HttpError, match="views of the token = 10"):
+            await hold_turn("busy", is_released)
+        is_released.set()
+        await asyncio.gather(*tasks)
+        assert len(started) == 11
+
+    asyncio.run(run_requests())
