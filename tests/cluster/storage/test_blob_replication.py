@@ -287,19 +287,19 @@ async def test_ready_replica_has_a_rewritten_blob_although_another_holder_is_dow
     assert "storage-2" in holders
 
 
-async def test_replica_is_not_ready_until_it_knows_whether_a_restarted_peers_blob_is_garbage(cluster, context):
+async def test_replica_is_ready_with_a_copy_of_a_restarted_peers_blob_that_may_be_garbage(cluster, context):
     data, _ = await put_everywhere(cluster, context, 100)
     await sweep_everything(context)
     await asyncio.to_thread(cluster.stop_node, "storage-2")
-    ref = await context.blobs.put(data)
+    await context.blobs.put(data)
     await asyncio.to_thread(cluster.kill_node, "storage-1")
     await asyncio.to_thread(cluster.wait_until_ready, "storage-1")
     await asyncio.to_thread(cluster.stop_node, "storage-0")
     await asyncio.to_thread(cluster.start_node, "storage-2", wait=False)
-    assert not await is_ready_after_repair(cluster, context, "storage-2", "storage-1")
-    await sweep_everything(context, [ref])
-    await wait_until_async(lambda: is_ready_after_repair(cluster, context, "storage-2", "storage-1"))
+    await asyncio.to_thread(cluster.wait_until_ready, "storage-2", timeout=30)
     assert "storage-2" in list_holders(cluster, data)
+    await sweep_everything(context)
+    assert "storage-2" not in list_holders(cluster, data)
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

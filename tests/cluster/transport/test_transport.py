@@ -207,3 +207,32 @@ async def test_frame_boundaries_need_not_match_tls_records(serving_peer, record_
         length, call_id, _, _ = HEADER.unpack(await reader.readexactly(HEADER.size))
         assert (call_id, decode_value(await reader.readexactly(length), float)) == (number, 1 / number)
     writer.close()
+
+
+@pytest.mark.parametrize("has_large_reply", [False, True])
+async def test_only_a_large_reply_outlasts_its_timeout_and_only_while_it_arrives(peer, monkeypatch, has_large_reply):
+    loop, accepted = asyncio.get_running_loop(), asyncio.Queue()
+    tls_context = peer.identity.create_tls_context(server_side=True)
+    tls_context.set_alpn_protocols(PROTOCOL_NAMES)
+    method, body = Method("read", NoneType, bytes, has_large_reply=has_large_reply), encode_value(bytes(100))
+    async with await asyncio.start_server(
+        lambda *pair: accepted.put_nowait(pair), "127.0.0.1", ssl=tls_context
+    ) as server:
+        address = Address(*server.sockets[0].getsockname())
+        answered, unanswered = (peer.client.call(address, method, None, timeout=TIMEOUT) for _ in range(2))
+        _, writer = await accepted.get()
+        (channel,), get_time, skipped = peer.client._open_channels, loop.time, [0.0]
+        monkeypatch.setattr(loop, "time", lambda: get_time() + skipped[0])
+        for part in (HEADER.pack(len(body), 0, FrameKind.REPLY, 0) + body[:1], body[1:2], body[2:3]):
+            send_time = loop.time()
+            writer.write(part)
+            await wait_until_async(lambda start=send_time: channel.connection.last_partial_frame_time >= start)
+            skipped[0] += 0.6 * TIMEOUT
+            await asyncio.sleep(0.01)
+        writer.write(body[3:])
+        await asyncio.wait([answered])
+        assert (answered.exception() is None) == has_large_reply
+        skipped[0] += TIMEOUT
+        with pytest.raises(UnavailableError, match="no reply within 60 s"):
+            await unanswered
+        writer.transport.abort()

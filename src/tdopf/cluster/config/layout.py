@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import (
     FIRST_GROUP,
+    FIRST_REVISION,
     Address,
     ClusterConfig,
     HostConfig,
@@ -56,7 +57,7 @@ def parse_host(text: str, listen_host: str | None = None) -> HostConfig:
 
 
 def create_config(hosts: Sequence[HostConfig]) -> ClusterConfig:
-    return ClusterConfig(cluster_id=secrets.token_hex(8), revision=1, hosts=tuple(hosts), nodes=())
+    return ClusterConfig(cluster_id=secrets.token_hex(8), revision=FIRST_REVISION, hosts=tuple(hosts), nodes=())
 
 
 def merge_settings(config: ClusterConfig, settings: dict[str, dict[str, Any]]) -> ClusterConfig:

@@ -19,6 +19,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 # The storage group that every cluster has. It has the same role as any other.
 FIRST_GROUP = 0
+FIRST_REVISION = 1  # Of a new cluster's configuration.
 DEFAULT_SITE = "default"
 
 

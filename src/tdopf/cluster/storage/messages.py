@@ -92,6 +92,7 @@ class LocateReply(msgspec.Struct, frozen=True):
     config_revision: int = 0
     replicas: tuple[Address, ...] = ()
     machine: MachineView = MachineView()
+    is_filling: bool = False  # It started with an empty or a copied disk, and has not yet copied its peers' blobs.
 
 
 class NodeTime(msgspec.Struct, frozen=True):
@@ -113,7 +114,7 @@ WRITE_BLOB = Method("storage.write_blob", WriteRequest, NoneType)
 WRITE_RESERVED_BLOB = Method("storage.write_reserved_blob", WriteRequest, NoneType)  # May use the reserve.
 WRITE_PART = Method("storage.write_part", PartRequest, NoneType)
 COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
-READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
+READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply, has_large_reply=True)
 LOCATE_BLOBS = Method("storage.locate_blobs", list[BlobRef], LocateReply)
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 # Copies the blobs from the peers at once, if all of them fit within a part of the reserve.

@@ -127,7 +127,8 @@ class StorageNode:
         machine = directory.machine.get_view({str(node.address): node.host for node in config.storage_groups[group]})
         held_indices = [index for index, ref in enumerate(refs) if self._store.has_blob(ref)]
         replicas = tuple(config.get_storage_addresses(group))
-        return messages.LocateReply(held_indices, len(config.storage_groups), config.revision, replicas, machine)
+        group_count, is_filling = len(config.storage_groups), self._repairer.is_filling
+        return messages.LocateReply(held_indices, group_count, config.revision, replicas, machine, is_filling)
 
     async def _retain_blobs(self, refs: list[BlobRef]) -> list[bool]:
         return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])

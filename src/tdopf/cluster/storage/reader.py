@@ -1,7 +1,11 @@
-"""Verified, hedged reads. A large range is read in parts, from all of its holders at once."""
+"""Verified, hedged reads. A large range is read in parts, from all of its holders at once.
+
+A replica cannot recall a reply, so every hedged request costs its bytes on the reader's link, even if it is outrun.
+"""
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -15,6 +19,7 @@ from tdopf.cluster.storage.messages import (
     REPAIR_BLOB,
     REQUEST_TIMEOUT_SECONDS,
     BlobNotFoundError,
+    ReadReply,
     ReadRequest,
     StorageUnavailableError,
     compute_transfer_timeout,
@@ -26,23 +31,30 @@ from tdopf.cluster.transport.tasks import AttemptsFailedError, map_concurrently,
 _CONCURRENT_PARTS = 6
 _HEDGE_SECONDS = 0.15
 _HEDGE_BYTES_PER_SECOND = 100e6
+# Of the hedged requests that one replica has not yet answered. It bounds the duplicates if the reader's link is slow.
+_MAX_HEDGED_BYTES = PART_BYTES
 # How long a replica that failed or was outrun is tried last.
 _DEMOTION_SECONDS = 5.0
 
 
 class BlobReader:
-    def __init__(self, rpc: RpcClient, rank_address: Callable[[Address], int] = lambda _: 0) -> None:
+    """``channel`` carries the ranges of at most ``PART_BYTES``."""
+
+    def __init__(self, rpc: RpcClient, rank_address: Callable[[Address], int] = lambda _: 0, channel: str = "") -> None:
+        self._channel = channel
         self._rpc = rpc
         self._rank_address = rank_address
         self._demoted_until: dict[Address, float] = {}
         self._pending_bytes = 0
+        self._hedged_bytes = Counter[Address]()
+        self._has_hedged_reply = asyncio.Event()
 
     async def read_range(self, lookup: BlobLookup, ref: BlobRef, offset: int, length: int) -> bytes:
         if not 0 <= offset <= offset + length <= ref.size:
             raise ValueError(f"offset {offset} and length {length} are outside a blob of {ref.size} bytes")
         start, end = align_range(ref, offset, length)
         if end - start <= PART_BYTES:
-            chunks = await self._read_part(lookup, ReadRequest(ref, start, end), channel="")
+            chunks = await self._read_part(lookup, ReadRequest(ref, start, end), self._channel)
             return bytes(chunks[offset - start :][:length])
         requests = [ReadRequest(ref, first, min(end, first + PART_BYTES)) for first in range(start, end, PART_BYTES)]
         parts = await map_concurrently(
@@ -55,13 +67,19 @@ class BlobReader:
         """Return the first reply that matches the digest, and have the replicas whose reply did not repair the blob."""
         damaged: list[Address] = []
         tried: set[Address] = set()
+        pending: set[Address] = set()
 
         async def read_next_holder() -> memoryview:
             holders = await lookup.wait_for_holders(request.ref, excluded=tried)
             if not holders:
                 raise BlobNotFoundError
             tried.add(address := min(holders, key=partial(self._rank_replica, request)))
-            return await self._read_replica(address, request, channel, damaged)
+            is_hedged = bool(pending)
+            pending.add(address)
+            try:
+                return await self._read_replica(address, request, channel, damaged, is_hedged)
+            finally:
+                pending.remove(address)
 
         attempts = [read_next_holder] * lookup.node_count
         self._pending_bytes += request.end - request.start
@@ -86,13 +104,16 @@ class BlobReader:
         return is_demoted, self._rank_address(address), hash(f"{address}{request}")
 
     async def _read_replica(
-        self, address: Address, request: ReadRequest, channel: str, damaged: list[Address]
+        self, address: Address, request: ReadRequest, channel: str, damaged: list[Address], is_hedged: bool
     ) -> memoryview:
         """Return the verified range. Append ``address`` to ``damaged`` if its copy is missing or corrupt."""
         ref, start, end = request.ref, request.start, request.end
+        while is_hedged and self._hedged_bytes[address] + end - start > _MAX_HEDGED_BYTES:
+            await self._has_hedged_reply.wait()
         timeout = compute_transfer_timeout(self._pending_bytes)
+        call = self._rpc.call(address, READ_BLOB, request, timeout=timeout, channel=channel)
         try:
-            reply = await self._rpc.call(address, READ_BLOB, request, timeout=timeout, channel=channel)
+            reply = await (self._track_hedged_call(address, end - start, call) if is_hedged else call)
         except (RpcError, asyncio.CancelledError):
             self._demoted_until[address] = time.monotonic() + _DEMOTION_SECONDS
             raise
@@ -104,3 +125,17 @@ class BlobReader:
             damaged.append(address)
             raise
         return reply.data
+
+    def _track_hedged_call(
+        self, address: Address, byte_count: int, call: asyncio.Future[ReadReply]
+    ) -> asyncio.Future[ReadReply]:
+        """Count ``byte_count`` until ``call`` ends. Cancelling the returned future does not end it."""
+
+        def release_bytes(_: object) -> None:
+            self._hedged_bytes[address] -= byte_count
+            self._has_hedged_reply.set()
+            self._has_hedged_reply.clear()
+
+        self._hedged_bytes[address] += byte_count
+        call.add_done_callback(release_bytes)
+        return asyncio.shield(call)

@@ -14,9 +14,10 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from tdopf.cluster.config.machines import select_retired
-from tdopf.cluster.config.schema import Address, compute_majority
+from tdopf.cluster.config.schema import FIRST_REVISION, Address, compute_majority
 from tdopf.cluster.storage.capacity import GrowthEstimator
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
@@ -25,6 +26,7 @@ from tdopf.cluster.storage.lookup import BlobLookup
 from tdopf.cluster.storage.marks import CATCH_UP_RETRY_SECONDS, MarkStore, count_required_peers
 from tdopf.cluster.storage.messages import (
     BUCKET_COUNT,
+    BULK_CHANNEL,
     GET_BUCKET_CHECKSUMS,
     GET_USE_AGES,
     LIST_BUCKET,
@@ -72,7 +74,8 @@ class Repairer:
         self._is_witness = is_witness
         self._was_witness = False
         self._count_witness_peers = count_witness_peers
-        self._reader = BlobReader(rpc, rank_address)
+        self._reader = BlobReader(rpc, rank_address, BULK_CHANNEL)
+        self._blob_locks = WeakValueDictionary[BlobRef, asyncio.Lock]()
         self._directory = directory
         # Whether it has every blob that it acknowledged. After an empty start, a restart must not make that true.
         self._has_own_blobs = marks.is_persisted and not is_copied_directory(directory)
@@ -88,6 +91,10 @@ class Repairer:
         self.repaired_count = 0
         self.has_copied_blobs = False  # Every blob that the peers held at this process's start is stored here.
         self.growth = GrowthEstimator()
+
+    @property
+    def is_filling(self) -> bool:
+        return not (self.has_copied_blobs or self._has_own_blobs)
 
     def request_repair(self, ref: BlobRef) -> None:
         if ref not in self.suspect_blobs and (self._store.has_blob(ref) or not self._is_witness()):
@@ -152,20 +159,29 @@ class Repairer:
             await asyncio.sleep(interval_seconds)
 
     async def _find_informed_peers(self, own_address: Address) -> set[Address]:
-        """Return the peers that list this node. Any other could still form a majority with the node's predecessor."""
-        if self.has_copied_blobs or self._has_own_blobs:
-            return set(self._get_peers())
-        replies = await self._rpc.gather_replies(self._get_peers(), LOCATE_BLOBS, [], REQUEST_TIMEOUT_SECONDS)
+        """Return the peers that list this node. Any other could still form a majority with the node's predecessor.
+
+        A peer that is filling too cannot vouch for the blobs of an absent one.
+        """
+        peers = self._get_peers()
+        if not self.is_filling:
+            return set(peers)
+        replies = await self._rpc.gather_replies(peers, LOCATE_BLOBS, [], REQUEST_TIMEOUT_SECONDS)
         informed = {peer for peer, reply in replies.items() if own_address in reply.replicas}
-        return informed - select_retired({peer: reply.machine for peer, reply in replies.items()})
+        informed -= select_retired({peer: reply.machine for peer, reply in replies.items()})
+        # Every node of a new cluster is filling, and none has been added to its first configuration.
+        if len(informed) == len(peers) or all(reply.config_revision <= FIRST_REVISION for reply in replies.values()):
+            return informed
+        return {peer for peer in informed if not replies[peer].is_filling}
 
     async def _find_missing_blobs(self, peers: list[Address]) -> tuple[set[Address], bool]:
         """Add what only ``peers`` hold to ``suspect_blobs``.
 
         Return the peers that answered throughout, and False if only the others can tell whether some blob is garbage.
+        Such blobs are copied if they take at most half of the free space; the next collection deletes the garbage.
         """
         # A witness may have deleted a saved blob that this replica has lost since, so it counts as a holder.
-        majority, is_conclusive = compute_majority(len(peers) + 1) - self._count_witness_peers(), True
+        majority, undecided_blobs = compute_majority(len(peers) + 1) - self._count_witness_peers(), set[BlobRef]()
         checksums = await self._rpc.gather_replies(peers, GET_BUCKET_CHECKSUMS, None, REQUEST_TIMEOUT_SECONDS)
         was_witness, self._was_witness = self._was_witness, self._is_witness()
         if self._was_witness:
@@ -191,10 +207,13 @@ class Repairer:
                 missing += await self._select_rewritten_blobs(bucket, list(undecided), list(listings))
                 undecided.difference_update(missing)
             self.suspect_blobs.update(missing)
-            is_conclusive &= not undecided
+            undecided_blobs |= undecided
             if not (missing or undecided) and len(listings) == len(differing):
                 self._complete_buckets[bucket] = state
-        return set(checksums), is_conclusive
+        if undecided_blobs and 2 * sum(ref.size for ref in undecided_blobs) > self._store.measure_free_bytes():
+            return set(checksums), False
+        self.suspect_blobs |= undecided_blobs
+        return set(checksums), True
 
     async def _select_rewritten_blobs(self, bucket: int, refs: list[BlobRef], peers: list[Address]) -> set[BlobRef]:
         """Return those of ``refs`` that a client has used on one of ``peers`` since this replica deleted them."""
@@ -240,7 +259,11 @@ class Repairer:
         return 0.0
 
     async def _repair_blob(self, ref: BlobRef, reserve_fraction: float) -> bool:
-        """Return False if a peer that may hold ``ref`` did not deliver it."""
+        """Return False if a peer that may hold ``ref`` did not deliver it. Concurrent calls copy it once."""
+        async with self._blob_locks.setdefault(ref, asyncio.Lock()):
+            return await self._copy_unless_intact(ref, reserve_fraction)
+
+    async def _copy_unless_intact(self, ref: BlobRef, reserve_fraction: float) -> bool:
         await self.gate.wait_until_open()
         if not (self._store.has_blob(ref) and await asyncio.to_thread(self._store.is_intact, ref)):
             try:

@@ -90,7 +90,12 @@ class _Channel:
             call.future.set_exception(RemoteError(type(error).__name__, f"invalid {call.method.name} reply: {error}"))
 
     def _expire_call(self, call_id: int, timeout: float) -> None:
-        self._fail_call(call_id, f"no reply within {timeout:g} s")
+        call, expiry_time = self._calls[call_id], self.connection.last_partial_frame_time + timeout
+        if call.method.has_large_reply and expiry_time > self._loop.time():
+            timer = self._loop.call_at(expiry_time, self._expire_call, call_id, timeout)
+            self._calls[call_id] = call._replace(timer=timer)
+        else:
+            self._fail_call(call_id, f"no reply within {timeout:g} s")
 
     def _fail_call(self, call_id: int, reason: str) -> None:
         call = self._calls[call_id]

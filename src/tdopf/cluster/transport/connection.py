@@ -5,6 +5,7 @@ through memory buffers in Python, which is several times slower (journal/decisio
 """
 
 import asyncio
+import math
 import mmap
 import socket
 import ssl
@@ -58,6 +59,7 @@ class Connection:
         self.is_closed = False
         self.protocol_name: str | None = None  # Set by the handshake.
         self.last_receive_time = self._loop.time()
+        self.last_partial_frame_time = -math.inf  # When bytes last arrived that left a frame's body incomplete.
         # Frames of which no byte has been written, by call id. Invariant: _queued_bytes is their bodies' size.
         self._queued_frames: OrderedDict[int, tuple[bytes, bytes, bytes | memoryview]] = OrderedDict()
         self._queued_bytes = 0
@@ -184,6 +186,8 @@ class Connection:
                     self._deliver_frame()
                 else:
                     self._allocate_payload()
+            elif self._receive_buffer is not self._header:
+                self.last_partial_frame_time = self.last_receive_time
             # Polling reports the bytes left in the kernel, but not those that OpenSSL has already decrypted.
             if (is_frame_complete or batch_bytes >= _BATCH_BYTES) and not (self._socket and self._socket.pending()):
                 return

@@ -52,6 +52,8 @@ class Method(Generic[Request, Reply]):
     request_type: type[Request]
     reply_type: type[Reply]
     is_traced: bool = False  # Whether both sides log a span for each call; see trace.py.
+    # A call does not time out while a large frame is arriving on its connection, since its reply may be queued there.
+    has_large_reply: bool = False
 
     def encode_request(self, request: Request) -> EncodedRequest[Request]:
         """Encode ``request`` once, for calls to several peers that then share one buffer."""
