@@ -15,6 +15,7 @@ from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, ClusterClock
 from tdopf.cluster.runtime.clock_exchange import (
     GET_CLOCK_STATE,
+    READ_CLOCKS,
     fetch_clock_state,
     follow_clock_state,
     measure_time_bounds,
@@ -168,6 +169,10 @@ def read_states(deployment):
 
 @pytest.mark.parametrize("is_suspended", [False, True])
 def test_two_of_three_hosts_regain_the_true_time_after_both_clocks_of_one_fail(tmp_path, monkeypatch, is_suspended):
+    async def read_confirmed_time(context):
+        address = context.config.get_host("b").address
+        return (await context.rpc.call(address, READ_CLOCKS, None, timeout=60)).confirmed_time
+
     def has_true_time(state):
         return not state.has_agreement and abs(state.sent_at + state.offset + state.peer_lead_seconds - time.time()) < 2
 
@@ -183,6 +188,7 @@ def test_two_of_three_hosts_regain_the_true_time_after_both_clocks_of_one_fail(t
                 set_clock_error(host, start_time - time.monotonic())
         else:
             advance_clocks(host, DAY)
+            assert abs(host.run(read_confirmed_time) - time.time()) < 60  # No peer ever sees the time of the jump.
         wait_until(lambda: all(state and has_true_time(state) for state in read_states(deployment)), timeout=30)
 
 

@@ -2,20 +2,19 @@
 
 import asyncio
 import time
-from contextlib import suppress
 from unittest.mock import AsyncMock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime import clock_exchange
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_RANGE, ClockState
 from tdopf.cluster.transport.method import UnavailableError
 from tdopf.cluster.transport.tasks import cancel_tasks
-from testbed.cluster import INFRASTRUCTURE_ROLES
+from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver
-from tests.support.known_failures import mark_known_failure
 
 
 @pytest.fixture(scope="module")
@@ -130,29 +129,54 @@ def test_latest_is_stale_if_the_peers_answer_one_second_after_a_suspension(deplo
     assert run_with_clock_error(read_stale_reason, case.finished_at - time.time(), True)
 
 
-@mark_known_failure("a read keeps its host's time unless a majority of the supervisors answers")
-def test_stale_result_is_not_fresh_on_a_resumed_host_that_reaches_no_other_supervisor(deployment, run_with_clock_error):
+@pytest.mark.parametrize("has_compared_clocks", [False, True])
+def test_stale_result_is_not_fresh_on_a_resumed_host_that_reaches_no_other_supervisor(
+    deployment, run_with_clock_error, has_compared_clocks
+):
+    async def publish_result(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.catalog.update_policy(grid.name, interval_seconds=1.0)
+        await grid.elect_leader()
+        return await grid.publish_case(await grid.submit_case(0))
+
+    async def read_stale_reason(context):
+        return (await GridDriver(context).catalog.get_latest(case.grid)).stale_reason
+
     async def read_after_suspension(context):
         def call_unless_peer_supervisor(address, *arguments, **options):
             if address in [context.config.get_host(name).address for name in "bc"]:
                 return asyncio.ensure_future(AsyncMock(side_effect=UnavailableError)())
-            if arguments[0] is clock_exchange.GET_CLOCK_STATE:  # The supervisor has not yet compared the clocks.
+            if arguments[0] is clock_exchange.GET_CLOCK_STATE and not has_compared_clocks:
                 return AsyncMock(return_value=CLUSTER_CLOCK.state)()
             return call(address, *arguments, **options)
 
-        call, grid = context.rpc.call, GridDriver(context)
+        call = context.rpc.call
         with patch.object(context.rpc, "call", call_unless_peer_supervisor):
-            await grid.register_model()
-            await grid.catalog.update_policy(grid.name, interval_seconds=60.0)
-            await grid.elect_leader()
-            with patch("tests.cluster.catalog.test_catalog.time", time=CLUSTER_CLOCK.get_time):
-                case = await grid.publish_case(await grid.submit_case(0))
-            if time.time() - case.finished_at < 120:
-                pytest.fail("the result must be stale at the true time")
-            with suppress(EtcdUnavailableError):
-                assert (await grid.get_latest()).stale_reason
+            return await read_stale_reason(context)
 
-    run_with_clock_error(read_after_suspension, -3600, True)
+    case = deployment.run(publish_result)
+    wait_until(lambda: deployment.run(read_stale_reason))
+    if has_compared_clocks:
+        assert run_with_clock_error(read_after_suspension, -3600, True)
+    else:
+        with pytest.raises(EtcdUnavailableError, match="behind that of a majority"):
+            run_with_clock_error(read_after_suspension, -3600, True)
+
+
+def test_new_result_is_not_stale_on_a_host_whose_monotonic_clock_has_jumped(deployment, run_with_clock_error):
+    async def publish_result(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.elect_leader()
+        return await grid.publish_case(await grid.submit_case(0))
+
+    async def read_after_jump(context):
+        CLUSTER_CLOCK.state = replace(CLUSTER_CLOCK.state, compared_at=time.monotonic() - 3600)
+        return (await GridDriver(context).catalog.get_latest(case.grid)).stale_reason
+
+    case = deployment.run(publish_result)
+    assert run_with_clock_error(read_after_jump, 3600, True) is None
 
 
 def test_time_is_confirmed_without_one_host_but_not_without_two(deployment, run_with_clock_error):

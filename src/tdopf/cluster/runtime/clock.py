@@ -61,6 +61,9 @@ class ClockState(msgspec.Struct, frozen=True):
     def has_agreement(self) -> bool:
         return self.bounds.latest - self.bounds.earliest <= CLOCK_TOLERANCE_SECONDS
 
+    def is_older_than(self, seconds: float) -> bool:
+        return self.compared_at is not None and time.monotonic() - self.compared_at > seconds
+
     def find_problems(self) -> list[str]:
         problems = [
             f"the clock of host {name} is {abs(error):.1f} s {'ahead of' if error > 0 else 'behind'} cluster time"

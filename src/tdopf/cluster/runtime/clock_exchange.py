@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from types import NoneType
 
 import msgspec
@@ -27,9 +27,10 @@ from tdopf.cluster.runtime.clock import (
 from tdopf.cluster.runtime.clock_history import ClockHistory, read_clock_history, write_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.method import Method, RpcError
-from tdopf.cluster.transport.tasks import AttemptsFailedError, gather_quorum
+from tdopf.cluster.transport.tasks import AttemptsFailedError, BackgroundTasks, gather_quorum
 
 _INTERVAL_SECONDS = 2.0
+_MAX_STATE_AGE_SECONDS = MAX_COMPARISON_INTERVAL_SECONDS + _INTERVAL_SECONDS  # In a node that runs without a pause.
 _RETRY_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.0
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
@@ -60,8 +61,15 @@ class ClockKeeper:
         offset = self._history.confirmed_offset
         self._state = None if offset is None else ClockState(offset, UNBOUNDED_RANGE, is_confirmed=True)
         self._has_state = asyncio.Event()
+        self._has_new_state = asyncio.Event()
 
-    def read_clocks(self) -> ClockReading:
+    async def read_clocks(self) -> ClockReading:
+        """After a gap in the comparisons, wait for the next one, which undoes a jump of the monotonic clock."""
+        if self._state and self._state.is_older_than(MAX_COMPARISON_INTERVAL_SECONDS):
+            await self._has_new_state.wait()
+        return self._take_reading()
+
+    def _take_reading(self) -> ClockReading:
         wall_time, now, state = time.time(), time.monotonic(), self._state
         offset = state.offset if state and state.is_confirmed else None
         history = self._history.add_reading(wall_time, now - self._reading_time)
@@ -71,8 +79,9 @@ class ClockKeeper:
 
     async def get_state(self) -> ClockState:
         await self._has_state.wait()
+        gaps = (await self.read_clocks()).gaps
         assert self._state is not None
-        return msgspec.structs.replace(self._state, sent_at=time.monotonic(), gaps=self.read_clocks().gaps)
+        return msgspec.structs.replace(self._state, sent_at=time.monotonic(), gaps=gaps)
 
     async def compare_clocks_periodically(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -83,7 +92,7 @@ class ClockKeeper:
         write_time, written_offset = -math.inf, 0.0
         await self._has_state.wait()
         while True:
-            self.read_clocks()
+            self._take_reading()
             offset = self._history.confirmed_offset or 0.0
             is_outdated = time.monotonic() - write_time > _HISTORY_WRITE_INTERVAL_SECONDS
             if is_outdated or abs(offset - written_offset) > CLOCK_TOLERANCE_SECONDS / 2:
@@ -101,34 +110,48 @@ class ClockKeeper:
                 start_time, samples = time.monotonic(), await _sample_clocks(self._context, hosts)
             if self._state:
                 self._state = undo_monotonic_jump(self._state, samples, time.monotonic() - previous_start_time)
-            samples[self._host_name] = _create_sample(time.monotonic(), self.read_clocks())
+            samples[self._host_name] = _create_sample(time.monotonic(), self._take_reading())
             members = self._context.config.get_nodes(Role.ETCD)
             has_majority = sum(member.host in samples for member in members) >= compute_majority(len(members))
             state = update_clock_state(self._state, samples, len(hosts) + 1, has_etcd_majority=has_majority)
             self._state = msgspec.structs.replace(state, compared_at=start_time)
             self._has_state.set()
+            self._has_new_state.set()
+            self._has_new_state.clear()
             await asyncio.sleep(_get_interval(self._state))
 
 
 async def fetch_clock_state(context: ClusterContext) -> None:
-    """Set ``CLUSTER_CLOCK`` from this host's supervisor, waiting until it answers.
-
-    The state is relative to the monotonic clock, so that of another machine at this host's address is ignored.
-    """
-    while True:
-        with suppress(RpcError):
-            host = context.config.get_host(context.directory.read_host_name())
-            start_time = time.monotonic()
-            state = await context.rpc.call(host.address, GET_CLOCK_STATE, None, timeout=2 * _TIMEOUT_SECONDS)
-            if state.sent_at is not None and start_time <= state.sent_at <= time.monotonic():
-                CLUSTER_CLOCK.state = state
-                return
+    """Set ``CLUSTER_CLOCK`` from this host's supervisor, waiting until it answers."""
+    while not await _request_clock_state(context):
         await asyncio.sleep(_RETRY_SECONDS)
 
 
+async def _request_clock_state(context: ClusterContext) -> bool:
+    """The state is relative to the monotonic clock, so that of another machine at this host's address is ignored."""
+    with suppress(RpcError):
+        host = context.config.get_host(context.directory.read_host_name())
+        start_time = time.monotonic()
+        state = await context.rpc.call(host.address, GET_CLOCK_STATE, None, timeout=2 * _TIMEOUT_SECONDS)
+        if state.sent_at is not None and start_time <= state.sent_at <= time.monotonic():
+            CLUSTER_CLOCK.state = state
+            return True
+    return False
+
+
 async def follow_clock_state(context: ClusterContext) -> None:
+    @lru_cache(maxsize=1)  # A supervisor that does not answer delays the reads only once.
+    def request_newer_state(_compared_at: float | None) -> asyncio.Future[bool]:
+        return requests.start(_request_clock_state(context))
+
+    async def refresh_state(_: list[None]) -> list[bool]:
+        # The monotonic clock may have jumped since, which only the supervisor can tell.
+        if CLUSTER_CLOCK.state and CLUSTER_CLOCK.state.is_older_than(_MAX_STATE_AGE_SECONDS):
+            await asyncio.shield(request_newer_state(CLUSTER_CLOCK.state.compared_at))
+        return await _refresh_clock_state(context)
+
     CLUSTER_CLOCK.confirm_state = partial(_confirm_clock_state, context)
-    refreshes = ReadBatcher[None, bool](lambda _: _refresh_clock_state(context))
+    requests, refreshes = BackgroundTasks(), ReadBatcher[None, bool](refresh_state)
     CLUSTER_CLOCK.refresh_state = partial(refreshes.read, None)
     try:
         while True:
@@ -137,6 +160,7 @@ async def follow_clock_state(context: ClusterContext) -> None:
     finally:
         CLUSTER_CLOCK.refresh_state = None
         await refreshes.close()
+        await requests.cancel_all()
 
 
 async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple[TimeRange, ...]]:
@@ -195,14 +219,34 @@ def _request_member_clocks(context: ClusterContext) -> list[asyncio.Future[Clock
 
 
 async def _refresh_clock_state(context: ClusterContext) -> list[bool]:
-    """Reads need no supervisor, so this process keeps its time unless a majority of them answers."""
+    """Reads need no supervisor. Without a majority of them, the storage nodes' clocks show a time that has passed."""
     current_time = math.inf
     with suppress(TimeoutError):
         async with asyncio.timeout(_REFRESH_TIMEOUT_SECONDS):
             current_time = await measure_current_time(context)
-    if CLUSTER_CLOCK.get_time() + CLOCK_TOLERANCE_SECONDS < current_time < math.inf:
+    if current_time == math.inf:
+        return [await _catch_up_with_storage_clocks(context)]
+    if CLUSTER_CLOCK.get_time() + CLOCK_TOLERANCE_SECONDS < current_time:
         await _confirm_clock_state(context)
-    return [current_time < math.inf]
+    return [True]
+
+
+async def _catch_up_with_storage_clocks(context: ClusterContext) -> bool:
+    """Wait until this process has the time that a majority of the storage nodes' hosts has reached.
+
+    Return whether such a majority has not passed this process's time. Raises ``EtcdUnavailableError``.
+    """
+    addresses = list({node.host: node.address for node in context.config.get_nodes(Role.STORAGE)}.values())
+    replies = await context.rpc.gather_replies(addresses, READ_CLOCKS, None, _REFRESH_TIMEOUT_SECONDS)
+    bounds = compute_bounds([TimeRange(each.wall_time, each.wall_time) for each in replies.values()], len(addresses))
+    try:
+        async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
+            while CLUSTER_CLOCK.get_time() + CLOCK_TOLERANCE_SECONDS < bounds.earliest:
+                await asyncio.sleep(_RETRY_SECONDS)
+                await fetch_clock_state(context)
+    except TimeoutError:
+        raise EtcdUnavailableError("this host's time is behind that of a majority of the storage nodes") from None
+    return CLUSTER_CLOCK.get_time() + CLOCK_TOLERANCE_SECONDS >= bounds.latest
 
 
 async def _confirm_clock_state(context: ClusterContext) -> None:
