@@ -1,13 +1,27 @@
+import signal
+
 import psutil
+import pytest
 
 from tdopf.formats.opendss.process_pool import map_in_subprocesses
-from tests.support.pool_tasks import run_action
+from tests.support.pool_tasks import run_action, send_signal_once
 
 
 def test_crash_fails_only_its_own_task():
     before, crashed, after = map_in_subprocesses(run_action, ["succeed", "crash", "succeed"], process_count=1)
     assert "crashed" in str(crashed)
     assert isinstance(after, int) and after != before
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_task_of_a_killed_fresh_process_is_repeated(tmp_path, signal_number):
+    task = (str(tmp_path / "marker"), int(signal_number))
+    assert list(map_in_subprocesses(send_signal_once, [task])) == [signal_number]
+
+
+def test_repeated_kill_is_no_input_error():
+    with pytest.raises(ChildProcessError, match="killed twice, last by SIGKILL"):
+        list(map_in_subprocesses(run_action, ["succeed", "kill"], process_count=1))
 
 
 def test_timeout_fails_only_its_own_task():

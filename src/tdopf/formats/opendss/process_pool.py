@@ -29,6 +29,8 @@ TASK_TIMEOUT_SECONDS = 120
 MAX_PROCESS_MEMORY_BYTES = 8 << 30
 
 _ENGINE_NAME = "the OpenDSS engine"
+# No model raises these. They come from the kernel's OOM killer, a service manager or an operator.
+_EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 _PENDING_TASKS_PER_PROCESS = 8  # Bounds the results held in memory behind a slow task or a slow consumer.
 
 
@@ -64,7 +66,8 @@ class _Subprocess:
                 pass_fds=[descriptor],
             )
 
-    def run_task(self, task: object) -> Any:
+    def run_task(self, task: object, was_killed: bool = False) -> Any:
+        """``was_killed`` is True if one of ``_EXTERNAL_SIGNALS`` has ended an earlier attempt of ``task``."""
         is_fresh = self._process is None
         self._process = process = self._process or self._start_process()
         if self._is_cancelled:
@@ -78,8 +81,17 @@ class _Subprocess:
             self.close()
         if exit_code == -signal.SIGALRM:
             return InputError(f"{self._library_name} exceeded the timeout of {self._timeout_seconds} s on this model")
+        if self._is_cancelled:
+            raise CancelledError
+        if -exit_code in _EXTERNAL_SIGNALS:
+            if was_killed:
+                raise ChildProcessError(
+                    f"{self._library_name} process was killed twice, last by {signal.Signals(-exit_code).name}; "
+                    "the machine may lack memory"
+                )
+            return self.run_task(task, was_killed=True)
         if not is_fresh:  # An earlier model may have corrupted the engine's heap.
-            return self.run_task(task)
+            return self.run_task(task, was_killed)
         return InputError(f"{self._library_name} process crashed on this model with exit code {exit_code}")
 
     def cancel(self) -> None:
@@ -103,7 +115,10 @@ def map_in_subprocesses(
     timeout_seconds: int = TASK_TIMEOUT_SECONDS,
     library_name: str = _ENGINE_NAME,
 ) -> Generator[Result | InputError, None, None]:
-    """Yield the result of the module-level ``function`` for each task in order, or the task's ``InputError``."""
+    """Yield the result of the module-level ``function`` for each task in order, or the task's ``InputError``.
+
+    Raises ``ChildProcessError`` if a task's process is killed twice, which shows no fault of the task.
+    """
     process_count = max(1, min(process_count or count_cores(), len(tasks)))
     idle_processes: SimpleQueue[_Subprocess] = SimpleQueue()
 
