@@ -18,6 +18,7 @@ from testbed.service import (
     run_forecast,
     use_https,
     write_grid,
+    write_group_tables,
 )
 from tests.support.secure_grids import OVERLOADED, UNRESOLVED, write_secure_grid
 from tests.support.web_page import (
@@ -28,12 +29,14 @@ from tests.support.web_page import (
     list_clipped_elements,
     open_dashboard,
     open_loaded_dashboard,
+    replace_fields,
     sign_in,
 )
 
 CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
 MARKUP_NAME = "<img src=x onerror=alert(1)> & #1?"
 WALL_DISPLAY = {"width": 1920, "height": 1080}
+SHORTAGE_WITH_PLAN = b"offset_minutes,element,scale,rating_mva\n0,bus.*,3,\n0,branch.1,,50\n5,bus.*,4,\n20,bus.*,4,\n"
 PHONE = {"width": 390, "height": 844}
 
 pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not on PATH")
@@ -286,11 +289,17 @@ def test_security_shows_its_status_its_costs_and_the_binding_outages(cluster, cl
     expect(page.locator("#security")).to_have_text("overloaded")
     expect(page.locator("#contingencies .banner")).to_contain_text(f"penalties {result.summary.penalty_cost:,.0f} $/h")
     binding = result.get_contingencies().binding_outages
-    rows = page.locator("#contingencies tbody").first.locator("tr")
+    expect(page.locator("#contingencies th:first-child")).to_contain_text(["Violating outage", "Binding outage"])
+    rows = page.locator("#contingencies tbody").nth(1).locator("tr")
     expect(rows).to_have_count(len(binding))
-    expect(rows.first.locator("td")).to_have_text([binding[0].outage, binding[0].element, "70 MVA", "2,000.00"])
+    cells = [binding[0].outage, binding[0].element, f"{binding[0].value:.1f}", "70 MVA", "2,000.00"]
+    expect(rows.first.locator("td")).to_have_text(cells)
+    expect(page.locator("#congestion-count")).to_have_text(str(len({row.element for row in binding})))
+    for panel in ("#latest-state", "#cases", "#convergence-state"):
+        expect(page.locator(f"{panel} .badge.warning")).to_have_text("N-1 overloaded")
     publish_forecast(client, "secured", 1, UNRESOLVED)
     expect(page.locator("#latest-state")).to_have_text("N-1 unresolved")
+    expect(page.locator("#latest-alerts .bad").first).to_have_text(re.compile(r"^N-1 unresolved: \d"))
 
 
 def test_plan_is_shown_as_advisory(cluster, client, grid, page):
@@ -310,13 +319,15 @@ def test_shed_load_is_shown_until_the_shortage_ends(cluster, client, page, tmp_p
     open_dashboard(page, cluster, "short")
     expect(page.locator("#latest-state")).to_have_text("load shed")
     expect(page.locator("#unserved")).to_have_text(f"{result.summary.unserved_mw:.2f}MW")
-    expect(page.locator("#latest-alerts")).to_contain_text(f"Shortage: {result.summary.warnings[0]}")
+    expect(page.locator("#latest-alerts .bad")).to_contain_text(f"Load shed: {result.summary.unserved_mw:.3f} MW")
+    expect(page.locator("#latest-alerts")).to_contain_text(result.summary.warnings[0])
     expect(page.locator("#latest-alerts")).to_contain_text("overloaded branches: 1")
     expect(page.locator("#cases tbody")).to_contain_text("load shed")
     expect(page.locator("#tables-title")).to_have_text("Shedding")
     shedding, rows = result.read_table("shedding"), page.locator("#tables tbody tr")
     expect(rows).to_have_count(len(shedding))
-    expect(rows.first).to_contain_text(f"{shedding.bus[0]}{shedding.p_mw[0]:.4g}")
+    bus, p_mw = rows.first.locator("td").all_text_contents()[:2]
+    assert (int(bus), float(p_mw)) == (shedding.bus[0], pytest.approx(shedding.p_mw[0], abs=0.005))
     expect(page.locator("#violations tbody")).to_contain_text("branch.1")
     expect(page.locator("#contingencies tbody").first).to_be_visible()
     assert list_clipped_elements(page) == []
@@ -558,3 +569,128 @@ def test_token_that_is_limited_to_a_grid_sees_it_without_the_clusters_health(pag
     expect(page.locator("#dashboard")).to_contain_text(objectives["south"])
     expect(page.locator("#health")).to_be_hidden()
     assert "north" not in page.locator("body").inner_text()
+
+
+@pytest.mark.parametrize(
+    ("actions", "feeders", "message"),
+    [(["read"], ["radial"], "is limited to feeders"), (["contribute"], [], "needs the action read")],
+)
+def test_token_that_cannot_read_a_grid_is_refused_in_the_form(
+    page, cluster, client, objectives, actions, feeders, message
+):
+    page.goto(cluster.urls[1])
+    sign_in(page, client.create_token(f"page-{actions[0]}", actions, grids=["south"], feeders=feeders))
+    expect(page.locator("#sign-in-error")).to_contain_text(message)
+    expect(page.locator("#connection-error")).to_be_hidden()
+    assert page.evaluate("sessionStorage.getItem('token')") is None
+
+
+def test_unchecked_token_can_be_discarded(page, cluster):
+    page.route(re.compile("/v1/"), lambda route: route.abort())
+    open_dashboard(page, cluster, None)
+    expect(page.locator("#connection-error")).to_contain_text("The token has not been checked")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#connection-error")).to_be_hidden()
+
+
+@pytest.fixture(scope="module")
+def short_grid(client, tmp_path_factory):
+    """A grid whose latest result has every card: it sheds load, overloads a branch, and has a plan and a screening."""
+    shortage = {"branch_overload_price_per_mvah": 5000}
+    client.add_grid(write_grid(tmp_path_factory.mktemp("every-card"), "every-card", shortage=shortage))
+    client.update_policy("every-card", screens_contingencies=True)
+    publish_forecast(client, "every-card", 0, SHORTAGE_WITH_PLAN).get_contingencies(wait=60)
+    return "every-card"
+
+
+@pytest.mark.parametrize("viewport", [WALL_DISPLAY, {"width": 1600, "height": 900}, {"width": 3840, "height": 2160}])
+def test_wall_display_cuts_off_no_column_with_every_card(cluster, short_grid, page, viewport):
+    page.set_viewport_size(viewport)
+    open_loaded_dashboard(page, cluster, short_grid)
+    expect(page.locator("#tables-title")).to_have_text("Shedding, Plan totals")
+    expect(page.locator("main .card:visible")).to_have_count(page.locator("main .card").count())
+    expect(page.locator("#latest-alerts")).to_contain_text("The plan sheds load from minute 5, up to")
+    assert list_clipped_elements(page) == []
+    assert page.evaluate("document.documentElement.scrollHeight") == viewport["height"]
+
+
+def test_phone_counts_the_columns_that_do_not_fit(cluster, short_grid, page):
+    page.set_viewport_size(PHONE)
+    open_loaded_dashboard(page, cluster, short_grid)
+    assert list_clipped_elements(page) == ["tables-body"]
+    expect(page.locator("#tables .overflow")).to_contain_text(re.compile(r"\d+ more columns"))
+
+
+def test_shed_load_keeps_its_digits_and_omits_the_solvers_noise(cluster, short_grid, page):
+    row = {"bus": 12345, "p_mw": 10368.76, "q_mvar": 1.5, "feeder": "a_b", "fraction": 0.985, "cause": "ramp_limits"}
+    rows = [row, row | {"p_mw": 0.00005571}, row | {"p_mw": 1e-9}]
+    replace_fields(page, r"/tables/shedding\?", rows=rows, total_count=3)
+    open_loaded_dashboard(page, cluster, short_grid)
+    table = page.locator("#tables table").first
+    expect(table.locator("td")).to_have_text(["12345", "10,368.76", "1.500", "a_b", "0.985", "ramp limits"])
+    expect(table.locator("caption")).to_contain_text("Without 2 rows below 1 kW")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_table_is_shown_as_loading_and_keeps_its_scroll_offset(cluster, client, short_grid, page):
+    open_loaded_dashboard(page, cluster, short_grid)
+    body = page.locator("#tables-body")
+    body.evaluate("(element) => { element.style.maxHeight = '40px'; element.scrollTop = 150; }")
+    replies = DelayedReplies(page, "/tables/plan_totals")
+    publish_forecast(client, short_grid, 1, SHORTAGE_WITH_PLAN).get_contingencies(wait=60)
+    replies.wait_for_request()
+    expect(page.locator("#tables-title")).to_have_text("Shedding")
+    expect(body.locator(".empty")).to_have_text("Loading…")
+    replies.deliver_replies()
+    expect(page.locator("#tables-title")).to_have_text("Shedding, Plan totals")
+    assert body.evaluate("(element) => element.scrollTop") == 150
+
+
+def test_alerts_out_of_view_are_counted_and_no_warning_is_ranked_by_its_position(cluster, short_grid, page):
+    warnings = [f"warning {index} " + "text " * 30 for index in range(12)]
+    details = {"unsolved_count": 2, "blackout_count": 0, "unpriced_count": 1}
+    replace_fields(page, r"/latest\?", warnings=warnings, security="unresolved", security_details=details)
+    page.set_viewport_size(WALL_DISPLAY)
+    open_loaded_dashboard(page, cluster, short_grid)
+    reason = "N-1 unresolved: 2 outages without a power flow · 1 unpriced violation"
+    expect(page.locator("#latest-alerts .bad")).to_have_text([re.compile("^Load shed"), reason])
+    expect(page.get_by_text(reason)).to_be_in_viewport(ratio=1)
+    alerts = page.locator("#latest-alerts")
+    bottom = alerts.bounding_box()["y"] + alerts.bounding_box()["height"]
+    boxes = [banner.bounding_box() for banner in alerts.locator(".banner").all()]
+    hidden_count = sum(box["y"] + box["height"] > bottom + 1 for box in boxes)
+    expect(page.locator("#latest .overflow.warning")).to_have_text(f"↓ {hidden_count} more alerts")
+    alerts.evaluate("(element) => { element.scrollTop = element.scrollHeight; }")
+    expect(page.locator("#latest .overflow.bad")).to_have_text(re.compile(r"^↑ \d+ more alerts$"))
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_outages_and_branches_have_their_model_names(cluster, short_grid, page):
+    row = {"outage": "branch.2", "element": "branch.1", "value": 45.2, "bound": 19, "unit": "MVA"}
+    replace_fields(page, r"/contingencies\?", violations=[row | {"name": "North 1", "outage_name": MARKUP_NAME}])
+    open_loaded_dashboard(page, cluster, short_grid)
+    cells = page.locator("#contingencies tbody").first.locator("td")
+    expect(cells).to_have_text([f"branch.2 {MARKUP_NAME}", "branch.1 North 1", "45.2", "19 MVA"])
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_binding_interface_is_congestion_and_a_reserve_shortfall_is_not_healthy(cluster, client, page, tmp_path):
+    settings = write_group_tables(tmp_path)
+    client.add_grid(write_grid(tmp_path, "grouped", shortage={}, **settings))
+    flow_mw = publish_forecast(client, "grouped", 0).read_table("interfaces").p_mw[0]
+    open_loaded_dashboard(page, cluster, "grouped")
+    expect(page.locator("#congestion-count")).to_have_text("0")
+    publish_forecast(client, "grouped", 1, f"element,flow_max_mw\ninterface.export,{flow_mw - 5}\n".encode())
+    expect(page.locator("#congestion-count")).to_have_text("1")
+    expect(page.locator("#limits tbody tr.warning").first).to_contain_text("interface.export")
+    publish_forecast(client, "grouped", 2, b"element,requirement_mw\nreserve.system,5000\n")
+    for panel in ("#latest-state", "#cases", "#convergence-state"):
+        expect(page.locator(f"{panel} .badge.warning")).to_have_text("reserve short")
+
+
+def test_binding_outage_without_a_penalty_is_not_shown_as_free(cluster, client, page, tmp_path):
+    client.add_grid(write_secure_grid(tmp_path, "redispatched"))
+    details = publish_forecast(client, "redispatched", 0).summary.security_details
+    assert details.binding_outage_count and not details.penalty_cost
+    open_loaded_dashboard(page, cluster, "redispatched")
+    expect(page.locator("#contingencies .banner")).to_have_text(re.compile("the objective includes the redispatch$"))

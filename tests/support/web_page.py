@@ -50,6 +50,11 @@ class DelayedReplies:
             route.continue_()
 
 
+def replace_fields(page, pattern, **fields):
+    """Override ``fields`` in the gateway's replies to the requests whose URL matches ``pattern``."""
+    page.route(re.compile(pattern), lambda route: route.fulfill(json=route.fetch().json() | fields))
+
+
 def open_dashboard(page, cluster, grid, feeder=None):
     selection = {"token": cluster.tokens.read, "grid": grid, "feeder": feeder}
     page.goto(f"{cluster.urls[1]}/#{urlencode({name: value for name, value in selection.items() if value})}")

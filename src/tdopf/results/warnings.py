@@ -14,6 +14,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.verification.outages.report import SecuritySummary
 
 _LISTED_ELEMENT_COUNT = 5
+_MIN_LISTED_SHED_MW = 1e-3  # Less is within the solver's tolerance.
 
 
 def list_result_warnings(
@@ -36,9 +37,10 @@ def describe_shedding(shedding: Columns | None) -> Iterator[str]:
         return
     for cause in dict.fromkeys(shedding["cause"].tolist()):
         rows = select_rows(shedding, shedding["cause"] == cause)
+        listed = select_rows(rows, rows["p_mw"] >= min(_MIN_LISTED_SHED_MW, rows["p_mw"].max()))
         locations = [
-            f"{p_mw:.4g} MW " + (f"in feeder {feeder.decode()}" if feeder else f"at bus {bus}")
-            for bus, feeder, p_mw in zip(rows["bus"], rows["feeder"], rows["p_mw"], strict=True)
+            f"{_format_megawatts(p_mw)} MW " + (f"in feeder {feeder.decode()}" if feeder else f"at bus {bus}")
+            for bus, feeder, p_mw in zip(listed["bus"], listed["feeder"], listed["p_mw"], strict=True)
         ]
         reason = cause.decode().replace("_", " ")
         yield f"{rows['p_mw'].sum():.6g} MW of load are shed (cause: {reason}): {_join_largest(locations)}"
@@ -47,7 +49,7 @@ def describe_shedding(shedding: Columns | None) -> Iterator[str]:
 def describe_reserve_shortfalls(zones: Columns | None) -> Iterator[str]:
     if zones and (count := np.count_nonzero(shortfall_mw := zones["shortfall_mw"])):
         rows = np.argsort(-shortfall_mw, kind="stable")[:count]
-        amounts = [f"{shortfall_mw[row]:.4g} MW in zone {zones['zone'][row].decode()}" for row in rows]
+        amounts = [f"{_format_megawatts(shortfall_mw[row])} MW in zone {zones['zone'][row].decode()}" for row in rows]
         yield f"reserve is short of its requirement: {_join_largest(amounts)}"
 
 
@@ -76,6 +78,11 @@ def describe_insecurity(summary: SecuritySummary, tables: Tables) -> Iterator[st
                 for outage, element, _, value, bound, unit, *_ in zip(*columns, strict=True)
             ]
             yield f"limits after an outage are exceeded {subject}: {_join_largest(excesses, len(rows))}"
+
+
+def _format_megawatts(p_mw: float) -> str:
+    """Return 4 significant digits, but every digit before the point."""
+    return f"{p_mw:.0f}" if p_mw >= 1000 else f"{p_mw:.4g}"
 
 
 def _join_largest(items: list[str], total_count: int = 0) -> str:

@@ -47,26 +47,35 @@ const scrollOffsets = new Map();
 
 /** Make every panel's next content start at the top. */
 export function resetScrollOffsets() {
-  for (const id of scrollOffsets.keys()) getElement(id).scrollTop = 0;
+  for (const id of scrollOffsets.keys()) getElement(id).scrollTo(0, 0);
   scrollOffsets.clear();
 }
 
 /** Set a panel's content. Its scroll offset outlasts the placeholder that separates two results. */
 export function setPanel(panel, note, ...children) {
   const body = getElement(`${panel}-body`);
-  if (!body.querySelector(".empty")) scrollOffsets.set(body.id, body.scrollTop);
+  if (!body.querySelector(".empty")) scrollOffsets.set(body.id, [body.scrollLeft, body.scrollTop]);
   setContent(`${panel}-note`, note);
   setContent(body.id, ...children);
-  body.scrollTop = scrollOffsets.get(body.id) ?? 0;
+  body.scrollTo(...(scrollOffsets.get(body.id) ?? [0, 0]));
 }
+
+export const LOADING_MESSAGE = "Loading…";
+export const createPlaceholder = (message) => createElement("p", { class: "empty" }, message);
 
 /** Show `message` in a panel, or a loading notice if any of `values` is undefined. */
 export function setPlaceholder(panel, values, message) {
-  setPanel(panel, "", createElement("p", { class: "empty" }, values.includes(undefined) ? "Loading…" : message));
+  setPanel(panel, "", createPlaceholder(values.includes(undefined) ? LOADING_MESSAGE : message));
 }
 
 export const createBadge = (text, color) => createElement("span", { class: `badge ${color}` }, text);
 export const createBanner = (text, color) => createElement("p", { class: `banner ${color}` }, text);
+
+/** Return a cell's content for `element`, with its `feeder` before it and its name in the transmission model after it. */
+export function createElementLabel(element, modelName, feeder = null) {
+  const createMuted = (text) => createElement("span", { class: "muted" }, text);
+  return createElement("span", { class: "name" }, feeder ? createMuted(`${feeder} `) : "", element, modelName ? createMuted(` ${modelName}`) : "");
+}
 
 /**
  * Return a table of `items`. A column is `{header, getCell(item), isNumeric}`. `getColor(item)` may return a color for

@@ -1,15 +1,20 @@
 // Formats values for display.
 
 export const formatNumber = (value, digits = 0) =>
-  value?.toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+  value?.toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: "negative" });
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
-export const formatQuantity = (value, unit) => `${+value.toPrecision(5)} ${unit}`;
 export const formatCaseId = (caseId) => caseId.replace(/^([\d-]+)T(\d\d:\d\d)(?::00(?=Z))?(.*)Z(-r\d+)?$/, "$1 $2$3$4");
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 export const formatTime = (unixMs) => `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 export const joinNotes = (...notes) => notes.filter(Boolean).join(" · ");
 
 const MAX_NAME_COUNT = 20;
+const QUANTITY_FORMAT = new Intl.NumberFormat("en-US", {
+  maximumSignificantDigits: 5, maximumFractionDigits: 2, roundingPriority: "morePrecision", signDisplay: "negative",
+});
+
+/** Return `value` with 5 significant digits, but with 2 to 6 decimals before trailing zeros are dropped. */
+export const formatQuantity = (value, unit) => `${QUANTITY_FORMAT.format(+value.toFixed(6))} ${unit}`;
 
 /** Return the feeders that a reply's limits belong to, such as "f1, f2 and 3 more", or "" if there are none. */
 export function formatFeederNames({ limits, total_count }) {

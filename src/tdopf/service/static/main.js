@@ -1,6 +1,7 @@
 // Signs in, and renders the whole page from the current selection whenever it or a reply changes.
 
 import { getElement, renderIfChanged, resetScrollOffsets, setContent } from "./elements.js";
+import { attachOverflowIndicator } from "./overflow.js";
 import { renderCases, renderConvergence, renderLatency } from "./panels/cases.js";
 import { renderContingencies } from "./panels/contingencies.js";
 import { renderVoltageProfile } from "./panels/feeder.js";
@@ -22,11 +23,12 @@ function updatePage() {
   const caseKind = getElement("case-kind").value;
   const state = queries.select(token, (getQuery) => (token === null ? SIGNED_OUT_STATE : readState(getQuery, caseKind)));
   const failures = [...state.gridFailures, state.healthFailure].filter(Boolean);
-  const refusal = failures.find((failure) => failure.status === 401);
+  const refusal = state.refusal ?? failures.find((failure) => failure.status === 401);
   if (refusal) return setToken(null, refusal.message);
 
   const isSignedIn = Boolean(state.grids || state.health);
-  getElement("dashboard").hidden = getElement("navigation").hidden = !isSignedIn;
+  getElement("dashboard").hidden = !isSignedIn;
+  getElement("navigation").hidden = token === null;
   const isSigningIn = !isSignedIn && token !== null && !failures.length;
   getElement("signing-in").hidden = !isSigningIn;
   showSignInForm(!isSignedIn && !isSigningIn);
@@ -35,16 +37,15 @@ function updatePage() {
 }
 
 function renderPanels(state) {
-  const { grid, feeders, feeder, sparseTables = [] } = state;
+  const { grid, latest, feeders, feeder, sparseTables = [] } = state;
   for (const card of getElement("dashboard").querySelectorAll(".card")) {
     const isHealth = card.id === "health";
     card.hidden = isHealth ? Boolean(state.hidesHealth) : !grid;
     card.classList.toggle("outdated", isHealth ? Boolean(state.healthFailure) : state.gridFailures.length > 0);
   }
-  // The violations of a failed forecast or a degraded result, and its shed load, replace the flows.
-  getElement(state.failedCase?.violation_count || state.latest?.violation_count ? "branches" : "violations").hidden = true;
-  getElement("tables").hidden ||= sparseTables.length === 0;
-  getElement("branches").hidden ||= sparseTables.length > 0;
+  getElement("violations").hidden ||= !(state.failedCase?.violation_count || latest?.violation_count);
+  // The summary shows that a table has rows before that table has loaded.
+  getElement("tables").hidden ||= !(latest?.unserved_mw || latest?.look_ahead_minutes || sparseTables.some((table) => table?.total_count));
   getElement("contingencies").hidden ||= state.screening === null;
   renderLatest(state);
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
@@ -101,4 +102,6 @@ addEventListener("hashchange", applyFragment);
 addEventListener("visibilitychange", () => queries.skipDelays());
 setInterval(updatePage, 1000);  // The result's age advances without a reply.
 
+for (const container of document.querySelectorAll(".scroll")) attachOverflowIndicator(container, "row");
+attachOverflowIndicator(getElement("latest-alerts"), "alert");
 applyFragment();

@@ -22,10 +22,12 @@ export function readState(getQuery, caseKind) {
   const hidesHealth = failure?.status === 403;  // The token is limited to grids.
   const healthFailure = hidesHealth ? null : failure;
   const grids = read(["grids"], { refreshMs: IDLE_REFRESH_MS });
+  // A token that may not list the grids can read nothing else on the page.
+  const refusal = gridFailures.find(({ status }) => status === 403);
   // Two grids can have feeders of the same name, so a feeder alone does not select one of several grids.
   const isAmbiguous = getSelection("feeder") !== null && grids?.length > 1;
   const grid = grids && resolveSelection("grid", grids, isAmbiguous ? null : grids[0]);
-  return { health, healthFailure, hidesHealth, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
+  return { health, healthFailure, hidesHealth, refusal, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
 }
 
 /** Return the name of one revision of a forecast. A bare time would follow its corrections. */
@@ -68,9 +70,9 @@ function readGrid(read, grid, caseKind) {
     cases: poll(caseKind),
     model: models?.find((item) => item.number === modelNumber),
     // The N-1 panel shows security_limits.
-    sparseTables: (result?.tables ?? []).filter((table) => table.is_sparse && table.name !== "security_limits").map((table) => (
+    sparseTables: !result ? [result] : result.tables.filter((table) => table.is_sparse && table.name !== "security_limits").map((table) => (
       readResult(["tables", table.name], { parameters: { limit: SPARSE_ROW_COUNT } })
-    )).filter((reply) => reply?.total_count),
+    )),
     transmissionLimits: readLimits(""),
     branches: readResult(["branches"], { parameters: { limit: BRANCH_COUNT } }),
     screening: !(grid.policy.screens_contingencies || latest?.security) ? null : readResult(["contingencies"], {

@@ -1,6 +1,7 @@
 // The list of cases, the latency of the forecasts, and the convergence of the last solve.
 
 import { drawChart } from "../chart.js";
+import { describeCondition } from "../condition.js";
 import { createBadge, createTable, setContent, setPanel, setPlaceholder } from "../elements.js";
 import { formatCaseId, formatIdentifier, formatNumber, joinNotes } from "../format.js";
 
@@ -11,16 +12,13 @@ const STATUS_COLORS = {
 const OUTCOMES = ["published", "failed", "missed_deadline"];
 const RESIDUAL_LABELS = { primal_residual: "Primal", dual_residual: "Dual", boundary_mismatch_pu: "Boundary", barrier: "Barrier" };
 
-/** Return the badge of `item`. A published case is qualified if it is degraded, or if one of `cases` corrects it. */
+/** Return the badge of `item`. A published case is qualified by its worst condition, or if one of `cases` corrects it. */
 function createStatusBadge(item, cases = []) {
   const isCorrection = (other) => (
     other.status === "published" && other.forecast_time === item.forecast_time && other.revision > item.revision
   );
-  if (item.status === "published" && cases.some(isCorrection)) return createBadge("replaced", "neutral");
-  if (item.status === "published" && item.unserved_mw) return createBadge("load shed", "bad");
-  if (item.status === "published" && item.security === "unresolved") return createBadge("N-1 unresolved", "bad");
-  if (item.status === "published" && item.violation_count) return createBadge("degraded", "warning");
-  return createBadge(formatIdentifier(item.status), STATUS_COLORS[item.status]);
+  const condition = item.status === "published" && (cases.some(isCorrection) ? ["replaced", "neutral"] : describeCondition(item));
+  return createBadge(...(condition || [formatIdentifier(item.status), STATUS_COLORS[item.status]]));
 }
 
 const createCaseColumns = (cases) => [

@@ -1,28 +1,28 @@
 // The N-1 screening of the latest result, and the outages that constrain it.
 
-import { createBanner, createTable, setPanel, setPlaceholder } from "../elements.js";
+import { SECURITY_COLORS } from "../condition.js";
+import { createBanner, createElementLabel, createTable, setPanel, setPlaceholder } from "../elements.js";
 import { formatCount, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
 
 const MAX_NAME_COUNT = 5;
-const COLUMNS = [
-  { header: "Outage", getCell: (row) => row.outage },
-  { header: "Element", getCell: (row) => row.element },
-  { header: "Value", getCell: (row) => formatNumber(row.value, row.unit === "pu" ? 3 : 1), isNumeric: true },
-  { header: "Bound", getCell: (row) => formatQuantity(row.bound, row.unit), isNumeric: true },
-];
-const BINDING_COLUMNS = [
-  { header: "Binding outage", getCell: (row) => row.outage },
-  { header: "Element", getCell: (row) => row.element },
+const getOutageLabel = (row) => createElementLabel(row.outage, row.outage_name);
+// A binding outage without a power flow has neither a value nor a bound.
+const LIMIT_COLUMNS = [
+  { header: "Element", getCell: (row) => createElementLabel(row.element, row.name) },
+  { header: "After outage", getCell: (row) => formatNumber(row.value, row.unit === "pu" ? 3 : 1), isNumeric: true },
   { header: "Bound", getCell: (row) => (row.bound === null ? "" : formatQuantity(row.bound, row.unit)), isNumeric: true },
+];
+const COLUMNS = [{ header: "Violating outage", getCell: getOutageLabel }, ...LIMIT_COLUMNS];
+const BINDING_COLUMNS = [
+  { header: "Binding outage", getCell: getOutageLabel },
+  ...LIMIT_COLUMNS,
   { header: "$/h per unit", getCell: (row) => formatNumber(row.shadow_price, 2), isNumeric: true },
 ];
 const ISLANDING_COLUMNS = [
-  { header: "Islanding outage", getCell: (row) => row.outage },
+  { header: "Islanding outage", getCell: getOutageLabel },
   { header: "Lost load", getCell: (row) => `${formatNumber(row.lost_load_mw, 1)} MW`, isNumeric: true },
   { header: "Lost generation", getCell: (row) => `${formatNumber(row.lost_generation_mw, 1)} MW`, isNumeric: true },
 ];
-
-export const SECURITY_COLORS = { secure: "good", overloaded: "warning", unresolved: "bad" };
 
 const losesLoad = (row) => row.status === "islanding" && row.lost_load_mw > 0;
 
@@ -48,7 +48,8 @@ function describeSecurity({ security, security_details: details }) {
   const text = joinNotes(
     `Security: ${security}`,
     formatCount(details.binding_outage_count, "binding outage"),
-    `penalties ${formatNumber(details.penalty_cost)} $/h`,
+    details.binding_outage_count && "the objective includes the redispatch",
+    details.penalty_cost && `penalties ${formatNumber(details.penalty_cost)} $/h`,
     details.has_reactive_reserve && `reactive reserve ${formatNumber(details.reactive_reserve_cost)} $/h`,
     details.unpriced_count && formatCount(details.unpriced_count, "unpriced violation"),
   );
@@ -72,8 +73,8 @@ export function renderContingencies(screening, result) {
     note,
     isConstrained ? describeSecurity(result.summary) : "",
     summary.unsolved_count ? createBanner(describeUnsolvedOutages(summary.unsolved_count, outages), "bad") : "",
-    bindingRows.length ? createTable(BINDING_COLUMNS, bindingRows) : "",
     violations.length ? createTable(COLUMNS, violations, { getColor: (row) => (isConstrained && !row.is_priced ? "bad" : "warning") }) : "",
+    bindingRows.length ? createTable(BINDING_COLUMNS, bindingRows) : "",
     islandingRows.length ? createTable(ISLANDING_COLUMNS, islandingRows, { getColor: (row) => losesLoad(row) && "warning" }) : "",
     isConstrained || violations.length || outages.length ? "" : createBanner("Every outage is secure.", "good"),
   );

@@ -34,6 +34,8 @@ function describeState({ problems }, isOutdated) {
 
 export function renderHealth(health, isOutdated, gridName) {
   setContent("health-state", health ? createBadge(...describeState(health, isOutdated)) : "");
+  const warningCount = health?.warnings.length;
+  setContent("health-warnings", warningCount ? createBadge(formatCount(warningCount, "warning"), "warning") : "");
   if (!health) return setPlaceholder("health", [health], "No report.");
   const grid = Object.hasOwn(health.grids, gridName) ? health.grids[gridName] : null;
   const demotedNames = grid?.demoted_workers ?? [];

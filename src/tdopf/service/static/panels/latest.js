@@ -1,12 +1,12 @@
 // The latest result: its age, what needs an operator's attention, and its main figures.
 
+import { describeCondition, getDegradedColor, SECURITY_COLORS } from "../condition.js";
 import { createBadge, createBanner, createElement, setContent } from "../elements.js";
-import { formatCaseId, formatDuration, formatFeederNames, formatIdentifier, formatNumber, joinNotes } from "../format.js";
+import { formatCaseId, formatCount, formatDuration, formatFeederNames, formatIdentifier, formatNumber, joinNotes } from "../format.js";
 import { getGatewayTime } from "../queries.js";
-import { describeScreening, SECURITY_COLORS } from "./contingencies.js";
-import { countCongestedBranches } from "./limits.js";
-
-const getDegradedColor = (latest) => (latest.emergency_feeder_count ? "bad" : "warning");
+import { describeScreening } from "./contingencies.js";
+import { countCongestedElements } from "./limits.js";
+import { describePlannedShedding } from "./tables.js";
 
 function describeDegradation(latest, violations) {
   const counts = joinNotes(
@@ -20,25 +20,42 @@ function describeDegradation(latest, violations) {
 
 function describeState(latest, failedCase, isOutdated) {
   if (isOutdated) return ["unknown", "bad"];
-  if (latest?.unserved_mw && !latest.stale) return ["load shed", "bad"];
-  if (latest?.security === "unresolved" && !latest.stale) return ["N-1 unresolved", "bad"];
-  if (latest?.degraded && !latest.stale) return ["degraded", getDegradedColor(latest)];
-  if (latest) return latest.stale ? ["stale", failedCase ? "bad" : "warning"] : ["fresh", "good"];
+  if (latest?.stale) return ["stale", failedCase || describeCondition(latest)?.[1] === "bad" ? "bad" : "warning"];
+  if (latest) return describeCondition(latest) ?? ["fresh", "good"];
   if (latest === undefined) return ["loading", "neutral"];
   return failedCase ? [formatIdentifier(failedCase.status), "bad"] : ["none yet", "neutral"];
 }
 
-function listAlerts({ latest, failedCase, resultViolations }) {
+function describeShortage({ unserved_mw_by_cause: amounts }) {
+  const causes = Object.entries(amounts).map(([cause, mw]) => `${formatNumber(mw, 3)} MW (${formatIdentifier(cause)})`);
+  return [`Load shed: ${causes.join(", ")}`, "bad"];
+}
+
+function describeUnresolvedSecurity({ unsolved_count, blackout_count, unpriced_count }) {
+  const reasons = joinNotes(
+    unsolved_count && `${formatCount(unsolved_count, "outage")} without a power flow`,
+    blackout_count && `${formatCount(blackout_count, "outage")} with a blackout`,
+    unpriced_count && formatCount(unpriced_count, "unpriced violation"),
+  );
+  return [`N-1 unresolved: ${reasons}`, "bad"];
+}
+
+/** Return `[text, color]` of each alert, the red ones first. Only the summary's numbers decide an alert's color. */
+function listAlerts({ latest, failedCase, resultViolations, sparseTables }) {
   if (latest === null && failedCase) {
     return [[`No result: forecast ${formatCaseId(failedCase.case_id)}, ${formatIdentifier(failedCase.status)}: ${failedCase.reason}`, "bad"]];
   }
-  const causeCount = Object.keys(latest?.unserved_mw_by_cause ?? {}).length;  // The first warnings describe one each.
-  return [
-    ...(latest?.stale ? [[`Stale: ${latest.stale_reason}`, failedCase ? "bad" : "warning"]] : []),
-    ...(latest?.warnings ?? []).slice(0, causeCount).map((warning) => [`Shortage: ${warning}`, "bad"]),
-    ...(latest?.violation_count ? [describeDegradation(latest, resultViolations)] : []),
-    ...(latest?.warnings ?? []).slice(causeCount).map((warning) => [`Warning: ${warning}`, "warning"]),
-  ];
+  if (!latest) return [];
+  const plannedShedding = describePlannedShedding(sparseTables);
+  const alerts = [
+    latest.stale && [`Stale: ${latest.stale_reason}`, failedCase ? "bad" : "warning"],
+    latest.unserved_mw && describeShortage(latest),
+    latest.security === "unresolved" && describeUnresolvedSecurity(latest.security_details),
+    latest.violation_count && describeDegradation(latest, resultViolations),
+    plannedShedding && [plannedShedding, "warning"],
+    ...latest.warnings.map((warning) => [`Warning: ${warning}`, "warning"]),
+  ].filter(Boolean);
+  return alerts.sort((a, b) => (b[1] === "bad") - (a[1] === "bad"));
 }
 
 function formatAge({ received_at, latency_seconds }) {
@@ -52,13 +69,14 @@ function createFigure(id, label, value, unit = "", color = "") {
 
 const createCountFigure = (id, label, count, color) => createFigure(id, label, formatNumber(count), "", count ? color : "");
 
-function createFigures({ latest, result, transmissionLimits, screening }) {
+function createFigures(state) {
+  const { latest, result, screening } = state;
   const { value, color } = describeScreening(screening);
   return [
     createFigure("age", "Age", result && formatAge(result.case), "", latest.stale ? "bad" : ""),
     ...(latest.unserved_mw ? [createFigure("unserved", "Shed load", formatNumber(latest.unserved_mw, 2), "MW", "bad")] : []),
     ...(latest.reserve_shortfall_mw ? [createFigure("reserve-shortfall", "Reserve shortfall", formatNumber(latest.reserve_shortfall_mw, 2), "MW", "warning")] : []),
-    createCountFigure("congestion-count", "Congested branches", countCongestedBranches(transmissionLimits), "warning"),
+    createCountFigure("congestion-count", "Congested elements", countCongestedElements(state), "warning"),
     latest.security
       ? createFigure("security", "N-1 security", latest.security, "", SECURITY_COLORS[latest.security])
       : createFigure("outage-count", "Insecure outages", value, "", color || ""),

@@ -1,16 +1,12 @@
 // The limits that bind in the latest result, its most loaded branches, and the limits that a failed or degraded forecast exceeds.
 
-import { createBanner, createElement, createTable, setPanel, setPlaceholder } from "../elements.js";
+import { createBanner, createElementLabel, createTable, setPanel, setPlaceholder } from "../elements.js";
 import { formatCaseId, formatFeederNames, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
 
 const LIMIT_LABELS = { apparent_power_max: "flow max", angle_difference_min: "angle min", angle_difference_max: "angle max" };
+const FULL_LOADING = 0.9995;  // It is shown as 100.0%.
 
-const ELEMENT_COLUMN = {
-  header: "Element",
-  getCell: ({ feeder, element }) => (
-    createElement("span", { class: "name" }, feeder ? createElement("span", { class: "muted" }, `${feeder} `) : "", element)
-  ),
-};
+const ELEMENT_COLUMN = { header: "Element", getCell: (row) => createElementLabel(row.element, row.name, row.feeder) };
 const LIMIT_COLUMN = { header: "Limit", getCell: ({ limit }) => LIMIT_LABELS[limit] ?? formatIdentifier(limit) };
 const BOUND_COLUMN = { header: "Bound", getCell: (row) => formatQuantity(row.bound, row.unit), isNumeric: true };
 const VALUE_COLUMN = { header: "Value", getCell: (row) => formatQuantity(row.value, row.unit), isNumeric: true };
@@ -21,21 +17,30 @@ const PRICE_COLUMN = {
 };
 
 const BRANCH_COLUMNS = [
-  { header: "Branch", getCell: (row) => row.branch },
+  { header: "Branch", getCell: (row) => createElementLabel(row.branch, row.name) },
   { header: "Buses", getCell: (row) => (row.p_from_mw >= 0 ? [row.from_bus, row.to_bus] : [row.to_bus, row.from_bus]).join(" → ") },
   { header: "MW", getCell: (row) => formatNumber(Math.max(row.p_from_mw, row.p_to_mw), 1), isNumeric: true },
   { header: "Loading", getCell: (row) => (row.loading === null ? "" : `${formatNumber(100 * row.loading, 1)}%`), isNumeric: true },
 ];
 
-const isCongestion = (row) => /^(apparent_power|angle_difference|current)_/.test(row.limit);
+/** Return whether `row` limits a transfer: on a branch, an interface, a DC line or a feeder's conductor. */
+function isCongestion({ element, limit, bound }) {
+  // A DC line's minimum of 0 only fixes its direction.
+  if (element.startsWith("dcline.") && limit.startsWith("p_")) return bound !== 0;
+  return /^(apparent_power|angle_difference|current|flow)_/.test(limit);
+}
 
 const rankLimit = (row) => (isCongestion(row) ? Number(row.feeder !== null) : row.limit.startsWith("voltage") ? 2 : 3);
 
 /** Order limits as transmission congestion, feeder congestion, voltages and the rest, and each of these by falling shadow price. */
 const compareLimits = (a, b) => rankLimit(a) - rankLimit(b) || (b.shadow_price ?? 0) - (a.shadow_price ?? 0);
 
-export function countCongestedBranches(reply) {
-  return reply ? new Set(reply.limits.filter(isCongestion).map((row) => row.element)).size : undefined;
+/** Return the count of transmission elements at or beyond a transfer limit, in the intact network or after an outage. */
+export function countCongestedElements({ transmissionLimits, resultViolations, screening, latest }) {
+  const outageLimits = latest.security ? screening : null;
+  if (!transmissionLimits || resultViolations === undefined || outageLimits === undefined) return undefined;
+  const rows = [transmissionLimits.limits, resultViolations?.limits, outageLimits?.binding_outages].flatMap((list) => list ?? []);
+  return new Set(rows.filter((row) => !row.feeder && isCongestion(row)).map((row) => row.element)).size;
 }
 
 /** Return a count of rows such as "12", or "the first 10,000 of 12,345" if the reply is truncated. */
@@ -58,7 +63,8 @@ export function renderBindingLimits(transmissionLimits, feederLimits, feeder, ra
 
 export function renderBranches(reply) {
   if (!reply?.branches.length) return setPlaceholder("branches", [reply], "No branch flows.");
-  setPanel("branches", `Losses ${formatNumber(reply.loss_mw, 1)} MW`, createTable(BRANCH_COLUMNS, reply.branches));
+  const getColor = (row) => row.loading >= FULL_LOADING && "warning";
+  setPanel("branches", `Losses ${formatNumber(reply.loss_mw, 1)} MW`, createTable(BRANCH_COLUMNS, reply.branches, { getColor }));
 }
 
 /** Return `rows` with the first one of each feeder ahead of all others, so that no feeder hides behind another's rows. */
