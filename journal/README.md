@@ -277,6 +277,13 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A section that a forecast energised got wrong voltage bases](bugs/transferred-section-gets-wrong-base.md)
 - [An interrupted restoration replaced a token, and nothing said so](bugs/interrupted-restore-hides-new-token.md)
 - [A gateway that could not import a bundle kept the other gateways from it](bugs/reimport-stays-with-a-failing-gateway.md)
+- [An emptied storage node became ready on the word of an added one](bugs/emptied-replica-counts-an-added-one.md)
+- [A host served the time of its clocks' jump until its next comparison](bugs/jumped-time-served-before-comparison.md)
+- [A killed import subprocess made `grid add` refuse a valid model](bugs/killed-engine-blames-the-model.md)
+- [A replica stayed unready beside a dead peer and uncollected garbage](bugs/possible-garbage-keeps-replica-unready.md)
+- [A resumed host that reached no other supervisor served a stale result as fresh](bugs/resumed-host-without-supervisors.md)
+- [A storage node behind a slow link never caught up](bugs/slow-link-stops-repair.md)
+- [The web page cut off tables, and showed overloaded cases as healthy](bugs/web-page-hides-shortages.md)
 
 ## Bugs found in 7f6e97a7
 

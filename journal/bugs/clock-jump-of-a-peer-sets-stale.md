@@ -9,7 +9,7 @@
 **Fix.** The host that is ahead can tell. During a peer's suspension, its comparisons continue every 2 s. In a jump, it gains on every peer, between two
 comparisons, just the time that it did not see elapse. It then takes the peers' time, so its deadlines and retention periods are right too.
 
-**Cost.** Until that comparison has reached the gateways, which takes up to about 4 s, they can use the later time. A jump of under 5 s is not undone.
+**Cost.** Until that comparison has reached the gateways, which takes up to about 4 s, they could use the later time, which [a later fix](jumped-time-served-before-comparison.md) prevents. A jump of under 5 s is not undone.
 
 **Limit.** If all remaining hosts are paused for the same time, and the clocks of all but one stand still, every reading equals that after a jump of this one.
 Cluster time is then behind by the pause until a majority agrees, so `stale` is set late. No rule is right in both cases; this one fails in the case with more faults.

@@ -14,5 +14,6 @@ It copies the blob if that was after its own deletion; garbage was last used bef
 answers, or a collection deletes the blob or finds it live.
 
 **Cost.** A replica that starts while one peer is down and the other holds such garbage is reported as copying until then. It serves meanwhile, but `move-node` refuses.
+It now [copies the garbage](possible-garbage-keeps-replica-unready.md) if that fits.
 
 **Tests.** `test_ready_replica_has_a_rewritten_blob_although_another_holder_is_down` and the next, in `tests/cluster/storage/test_blob_replication.py`.
