@@ -39,13 +39,13 @@ def run_loop(scenario, *, has_advisory, observe_interval=lambda index, outcome: 
                 files = solver.solve_forecast(forecast, forecast_time=format_interval(index))
             except SolveError as error:
                 observe_interval(index, error)
-                loop.failed.append(index)
+                loop.failed += [index] * (index < INTERVAL_COUNT)
                 continue
             observe_interval(index, files)
             summary = json.loads(files["summary.json"])
             tables = [decode_table(files[name]) for name in ("ders.parquet", "batteries.parquet") if name in files]
             loop.stored_mwh = float(sum(np.nansum(table["stored_kwh"].to_numpy()) for table in tables) / 1e3)
-            loop.shedding += [index] * (summary["unserved_mw"] > _SHED_TOLERANCE_MW)
+            loop.shedding += [index] * (summary["unserved_mw"] > _SHED_TOLERANCE_MW and index < INTERVAL_COUNT)
             loop.unplanned += [index] * (has_advisory and not summary["look_ahead_minutes"])
             loop.rejected += [index] * any("not applied" in warning for warning in summary["warnings"])
             if not summary["degraded"]:

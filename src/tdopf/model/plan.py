@@ -130,6 +130,7 @@ class Plan:
     battery_p_mw: FloatArray
     battery_stored_mwh: FloatArray  # At the interval's start.
     feeder_p_mw: FloatArray  # Each feeder's draw.
+    feeder_voltage_pu: FloatArray  # At its bus.
     price_per_mwh: FloatArray  # Per bus; NaN out of service.
     unserved_mw: FloatArray  # One total per interval, of buses and feeders.
     imbalance_mva: FloatArray  # One total per interval: the power that no dispatch can absorb or supply.

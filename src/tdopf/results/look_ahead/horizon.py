@@ -1,7 +1,7 @@
 """The inputs of a plan: the forecast's intervals, the reduced feeders, and the exact solution that calibrates them."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, IntegerArra
 from tdopf.model.batteries import get_stored_energy
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import GridHeader
-from tdopf.model.plan import Batteries, DerGroups, FeederCalibration, FeederTotals, Horizon
+from tdopf.model.plan import Batteries, DerGroups, FeederCalibration, FeederTotals, Horizon, Plan
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.results.look_ahead.reduction import BATTERY_GROUP, ReducedFeeder
 from tdopf.results.look_ahead.withholding import read_der_column
@@ -61,6 +61,15 @@ def record_exact_feeders(
         der_p_max_mw=np.concatenate([feeder.der_p_max_mw for feeder in reduced]),
         der_price_per_mwh=join_der_column("price_per_mwh"),
     )
+
+
+def raise_supply_voltages(exact: ExactFeeders, plan: Plan) -> ExactFeeders:
+    """Return ``exact`` with the bus voltages at which the next case finds the duties.
+
+    Loads that follow the voltage draw it down to their limit, at which a battery's present output looks like a duty.
+    So a higher voltage counts if the network supplies it in every interval of ``plan``.
+    """
+    return replace(exact, voltage_pu=np.maximum(exact.voltage_pu, plan.feeder_voltage_pu.min(axis=0)))
 
 
 def build_horizon(

@@ -11,7 +11,7 @@ import numpy as np
 from tdopf.model.forecast import join_advisory_overrides
 from tdopf.model.plan import PlanFailure
 from tdopf.results.case_executor import CaseExecutor, LatePlan
-from tdopf.results.look_ahead.horizon import ExactFeeders, record_exact_feeders
+from tdopf.results.look_ahead.horizon import ExactFeeders, raise_supply_voltages, record_exact_feeders
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.screening import ScreeningPool
@@ -80,6 +80,8 @@ class PlanJob:
         exact = self._exact
         if self._reduced:
             exact = await self._executor.compute(partial(self._record_feeders, published))
+        if exact and self._applied:
+            exact = raise_supply_voltages(exact, self._applied.plan)
         warm_start = self._applied.plan.warm_start if self._applied else self._warm_start
         if self._applied and self._applied.plan.refit_rows:
             self._executor.finish_plan_later(LatePlan(warm_start, self._finish_plan))

@@ -13,6 +13,7 @@ import pyarrow as pa
 from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
 from tdopf.formats.forecast.plan_rows import build_plan_rows
 from tdopf.model.advisory import list_offsets
+from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
 from tdopf.model.plan import Horizon, Plan, PlanFailure
@@ -29,7 +30,7 @@ class Harm(NamedTuple):
     """The part of a binding solution that no plan may increase."""
 
     shed_mw: float
-    emergency_excess: float  # The sum of each feeder's largest relative excess of an emergency limit.
+    emergency_excess: FloatArray  # Per feeder, its largest relative one. NaN where the plan cannot be its cause.
 
 
 @dataclass(frozen=True, slots=True)

@@ -26,8 +26,8 @@ from tdopf.solver.feeder.standalone import StandaloneState, follow_central_path,
 from tdopf.solver.feeder.subproblem import Subproblem
 
 # Relieving a priced excess is a duty if it is worth this much. See journal/decisions/local-duty.md.
-_DUTY_PRICE_PER_MWH = 300.0
-_PRICE_SCALE = 1 / _DUTY_PRICE_PER_MWH
+DUTY_PRICE_PER_MWH = 300.0
+_PRICE_SCALE = 1 / DUTY_PRICE_PER_MWH
 # Hard limits are priced too, since the batteries may be unable to meet them.
 _HARD_LIMITS = EmergencyLimits(0.5, 1.5, 10.0, voltage_price_per_pu_h=2e6, overload_price_per_mvah=3e4)
 _WARM_BARRIER = 3e-3
@@ -126,7 +126,7 @@ class DutyFinder:
     def _minimize_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
         conditions = replace(
             conditions,
-            der_cost_per_mwh=np.where(self._is_battery, _DUTY_PRICE_PER_MWH, 0.0),
+            der_cost_per_mwh=np.where(self._is_battery, DUTY_PRICE_PER_MWH, 0.0),
             der_cost_per_mw2h=np.zeros(len(self._is_battery)),
             der_secondary_costs=None,
             der_discharge_premium_per_mwh=None,

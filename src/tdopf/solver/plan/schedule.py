@@ -17,6 +17,8 @@ from tdopf.solver.transmission.constraints.segments import CurveSegments
 from tdopf.solver.transmission.problem import MasterPoint
 from tdopf.solver.transmission.report import build_solution
 
+UNSERVED_TOLERANCE_MW = 0.01
+
 
 def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_start: bytes) -> Plan:
     count, durations, network = model.interval_count, model.horizon.duration_hours, point.problem.network
@@ -24,17 +26,20 @@ def build_plan(model: HorizonModel, point: MasterPoint, path: SolvePath, warm_st
     p_mw = solution.generator_p_mw.reshape(count, -1)
     generator_p_mw = model.sum_own_outputs(p_mw)
     battery_p_mw = model.compute_battery_outputs(p_mw)
+    unserved_mw, imbalance_mva = sum_shed_load(solution, count), np.hypot(*sum_imbalances(point, count).T)
+    is_short = bool(unserved_mw[0] + imbalance_mva[0] > UNSERVED_TOLERANCE_MW)
     return Plan(
         generator_p_mw=generator_p_mw,
         group_p_mw=p_mw[:, model.group_rows] / model.feeders.group_gain,
         battery_p_mw=battery_p_mw,
         battery_stored_mwh=compute_stored_energy(model.horizon.batteries, battery_p_mw, durations),
         feeder_p_mw=model.compute_feeder_draws(p_mw).real,
+        feeder_voltage_pu=solution.voltage_pu.reshape(count, -1)[:, model.horizon.feeders.bus_index],
         price_per_mwh=np.where(network.buses.in_service, solution.price_per_mwh, np.nan).reshape(count, -1),
-        unserved_mw=sum_shed_load(solution, count),
-        imbalance_mva=np.hypot(*sum_imbalances(point, count).T),
+        unserved_mw=unserved_mw,
+        imbalance_mva=imbalance_mva,
         cost=compute_cost(model, point),
-        transfer=build_transfer(model, compute_opportunity_costs(model, point), p_mw),
+        transfer=build_transfer(model, compute_opportunity_costs(model, point), p_mw, is_short=is_short),
         iteration_count=path.iteration_count,
         solve_path=tuple(map(str, path.entries)),
         warm_start=warm_start,

@@ -17,7 +17,7 @@ from tdopf.solver.plan.crossing import CrossingState, PlannedInterval, Target
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.imbalances import sum_imbalances
 from tdopf.solver.plan.runs import RunInputs, Solution, Start, execute_run
-from tdopf.solver.plan.schedule import build_plan, compute_cost, list_reserve_restrictions
+from tdopf.solver.plan.schedule import UNSERVED_TOLERANCE_MW, build_plan, compute_cost, list_reserve_restrictions
 
 ITERATION_BUDGET = 250  # Of all runs of a plan, without its final N-1 passes.
 _ELASTIC_ITERATION_BUDGET = 150  # If those have all failed.
@@ -32,7 +32,6 @@ PLAN_OPTIONS = replace(
     direction_limit=3,
     restoration_limit=1,
 )
-_UNSERVED_TOLERANCE_MW = 0.01
 _LOST_LOAD_FRACTION = 0.01  # An interval with an imbalance of this part of its load cannot be saved.
 
 
@@ -187,7 +186,7 @@ class _PlanSolve:
         model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count].copy())
         if not (solution := self._execute_run(Start.SHIFTED, model, start_pu)):
             return None
-        if solution.compute_unserved_power()[0] > _UNSERVED_TOLERANCE_MW:  # The next step has become infeasible.
+        if solution.compute_unserved_power()[0] > UNSERVED_TOLERANCE_MW:  # The next step has become infeasible.
             self._path.record_stage("plan_comparison", Outcome.REJECTED)
             return None
         # A route that followed each solution would fall further behind in every case, so only its end does.
@@ -217,10 +216,7 @@ class _PlanSolve:
         model = HorizonModel(self._horizon, route_pu=route_pu[: self._near_count])
         if not (solution := self._execute_run(start, model, start_pu)):
             return None
-        if (
-            first
-            and (solution.compute_unserved_power() - first.compute_unserved_power()).sum() > _UNSERVED_TOLERANCE_MW
-        ):
+        if first and (solution.compute_unserved_power() - first.compute_unserved_power()).sum() > UNSERVED_TOLERANCE_MW:
             self._path.record_stage("plan_comparison", Outcome.REJECTED)
             return None
         dispatch = solution.get_dispatch()

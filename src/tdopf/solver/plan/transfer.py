@@ -9,9 +9,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.plan import Horizon, Plan, PlanTransfer
 from tdopf.model.shortage import ShortagePolicy
+from tdopf.solver.feeder.duty import DUTY_PRICE_PER_MWH
 from tdopf.solver.plan.coupling import IntervalCoupling
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.margins import compute_energy_margin
@@ -28,7 +29,7 @@ from tdopf.solver.transmission.problem import MasterPoint
 _SMALLEST_RAMP_COST_PER_MWH = 0.01  # The barrier alone causes a smaller one.
 # A ramp's opportunity cost doubles over this part of its reach, and rises by at least the given price there.
 _RAMP_SPAN_FRACTION, _SMALLEST_RAMP_RISE_PER_MWH = 0.1, 1.0
-# Of its reach: a bound is at least this far from the planned output. It sets no price, and only excludes other minima.
+# Of its reach: a bound is normally this far from the planned output. It sets no price, and only excludes other minima.
 _RAMP_MARGIN_FRACTION = 0.2
 # Over its rated power, a battery's offer rises by the larger of a price and a part of itself,
 _BATTERY_RISE_PER_MWH, _BATTERY_RISE_FRACTION = 5.0, 0.2
@@ -36,7 +37,8 @@ _BATTERY_RISE_PER_VALUE = 10.0  # but by at most this times its opportunity cost
 # Of the price of lost load. A certain shortage now takes precedence over one that is only forecast.
 _LARGEST_COST_FRACTION = 0.5
 _PLANNED_COST_FRACTION = 0.9  # Of that, at the planned output. The rest is left for the offer's rise.
-_SMALLEST_HEADROOM_FRACTION = 0.02  # Of the batteries' rated power.
+_SMALLEST_HEADROOM_FRACTION = 0.02  # Of the batteries' rated power, or of the generators' reach.
+_SCARCE_OFFER_PER_MWH = 0.8 * DUTY_PRICE_PER_MWH
 
 
 class OpportunityCosts(NamedTuple):
@@ -64,8 +66,11 @@ def compute_opportunity_costs(model: HorizonModel, point: MasterPoint) -> Opport
     return costs
 
 
-def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArray) -> PlanTransfer:
-    """``p_mw`` is the plan's [interval, row of an island]."""
+def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArray, *, is_short: bool) -> PlanTransfer:
+    """``p_mw`` is the plan's [interval, row of an island].
+
+    If its first interval ``is_short`` of power, the binding one serves what it can, and would reject most ranges.
+    """
     horizon, batteries, battery_p_mw = model.horizon, model.batteries, model.compute_battery_outputs(p_mw)
     (planned_mw, next_mw), (down_mw, up_mw) = model.sum_own_outputs(p_mw)[:2], model.reach_mw[:, 0]
     largest_costs, generators = _list_largest_costs(horizon), horizon.networks[0].generators
@@ -75,11 +80,12 @@ def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArra
     ramp_slope = is_priced * np.maximum(abs(ramp_cost), _SMALLEST_RAMP_RISE_PER_MWH) / (_RAMP_SPAN_FRACTION * reach_mw)
 
     # An offer that the cap flattens no longer excludes other minima, so the range does.
-    own_mw, margin_mw = np.array([generators.p_min_mw, generators.p_max_mw]), _RAMP_MARGIN_FRACTION * reach_mw
+    own_mw, room_mw = np.array([generators.p_min_mw, generators.p_max_mw]), _compute_room(model, p_mw)
     is_flattened = ramp_slope > _compute_largest_slopes(ramp_cost, own_mw - planned_mw, largest_costs)
-    range_mw = np.array([planned_mw - margin_mw, planned_mw + margin_mw])
+    margin_mw = _compute_range_margins(model, room_mw, reach_mw, is_priced)
+    range_mw = np.array([planned_mw - margin_mw[0], planned_mw + margin_mw[1]])
     reachable_mw = [np.minimum(next_mw - up_mw, range_mw[0]), np.maximum(next_mw + down_mw, range_mw[1])]
-    range_mw = np.where(is_flattened, range_mw, reachable_mw)
+    range_mw = np.where(is_flattened, range_mw, [[-np.inf], [np.inf]] if is_short else reachable_mw)
     distance_mw = range_mw.clip(*own_mw) - planned_mw
     ramp_slope = np.minimum(ramp_slope, _compute_largest_slopes(ramp_cost, distance_mw, largest_costs))
 
@@ -95,6 +101,11 @@ def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArra
     for each in values:
         battery_slope = np.minimum(battery_slope, _compute_largest_slopes(each, distance_mw, largest_costs))
     discharge_cost, charge_value = offers - battery_slope * battery_p_mw[0]
+    # A battery that cannot meet all its later duties discharges only as far as its feeder really needs that now.
+    lacks_energy = (horizon.batteries.p_min_mw > batteries.p_min_mw.clip(0))[1:].any(axis=0) & (
+        batteries.feeder_index >= 0
+    )
+    discharge_cost = np.where(lacks_energy, np.maximum(discharge_cost, _SCARCE_OFFER_PER_MWH), discharge_cost)
     return PlanTransfer(
         generator_p_min_mw=range_mw[0],
         generator_p_max_mw=range_mw[1],
@@ -103,7 +114,7 @@ def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArra
         battery_charge_value_per_mwh=np.minimum(charge_value, discharge_cost),
         battery_discharge_cost_per_mwh=discharge_cost,
         battery_cost_per_mw2h=batteries.cost_per_mw2h[0] + battery_slope / 2,
-        battery_p_max_mw=_compute_battery_bounds(model, p_mw),
+        battery_p_max_mw=_compute_battery_bounds(model, battery_p_mw, _sum_firm_room(model, room_mw)[1]),
     )
 
 
@@ -147,15 +158,15 @@ def _compute_largest_slopes(costs: FloatArray, distance_mw: FloatArray, largest_
     return slopes
 
 
-def _compute_battery_bounds(model: HorizonModel, p_mw: FloatArray) -> FloatArray:
+def _compute_battery_bounds(model: HorizonModel, planned_mw: FloatArray, headroom_mw: FloatArray) -> FloatArray:
     """Return each battery's highest binding MW that keeps the energy for its later floors, duties and shortages.
 
     An offer alone cannot: the price at a battery differs from the plan's by the error of its loss factor.
     """
-    horizon, batteries, planned_mw = model.horizon, model.batteries, model.compute_battery_outputs(p_mw)
+    horizon, batteries = model.horizon, model.batteries
     lowest_mw = batteries.p_min_mw.clip(max=0) if horizon.has_priced_duties else batteries.p_min_mw
     # In each interval, the generators' headroom can replace this share of what the batteries could deliver less.
-    reducible_mw, headroom_mw = (planned_mw - lowest_mw).clip(0), _sum_headroom(model, p_mw)
+    reducible_mw = (planned_mw - lowest_mw).clip(0)
     share = np.minimum(headroom_mw / np.maximum(reducible_mw.sum(axis=1), np.finfo(float).eps), 1.0)
     # Without headroom, the binding balance determines the outputs, and a bound would impose the plan's error on it.
     if headroom_mw[0] > _SMALLEST_HEADROOM_FRACTION * compute_rated_power(batteries).sum():
@@ -169,10 +180,34 @@ def _compute_battery_bounds(model: HorizonModel, p_mw: FloatArray) -> FloatArray
     return np.where((required_mwh > own_mwh) & (bound_mw < batteries.p_max_mw[0]), bound_mw, np.inf)
 
 
-def _sum_headroom(model: HorizonModel, p_mw: FloatArray) -> FloatArray:
-    """Return the MW by which all but the batteries could raise their outputs, in each interval by itself."""
-    highest_mw = np.array([np.where(each.generators.in_service, each.generators.p_max_mw, 0) for each in model.islands])
-    own = slice(model.own_count)
-    highest_mw[1:, own] = np.minimum(highest_mw[1:, own], p_mw[:-1, own] + model.reach_mw[1])
-    headroom_mw: FloatArray = np.delete(highest_mw - p_mw, model.battery_rows.ravel(), axis=1).clip(0).sum(axis=1)
-    return headroom_mw
+def _compute_room(model: HorizonModel, p_mw: FloatArray) -> FloatArray:
+    """Return the MW [(down, up), interval, row of an island] by which each output could move in that interval alone."""
+    tables, own = [each.generators for each in model.islands], slice(model.own_count)
+    lowest_mw, highest_mw = np.stack(
+        [np.where(each.in_service, [each.p_min_mw, each.p_max_mw], 0) for each in tables], 1
+    )
+    previous_mw = model.sum_own_outputs(p_mw)[:-1]
+    lowest_mw[1:, own] = np.maximum(lowest_mw[1:, own], previous_mw - model.reach_mw[0])
+    highest_mw[1:, own] = np.minimum(highest_mw[1:, own], previous_mw + model.reach_mw[1])
+    return np.array([p_mw - lowest_mw, highest_mw - p_mw]).clip(0)
+
+
+def _sum_firm_room(model: HorizonModel, room_mw: FloatArray) -> FloatArray:
+    """Return [(down, up), interval], without the batteries, whose energy may not permit a move."""
+    total_mw: FloatArray = np.delete(room_mw, model.battery_rows.ravel(), axis=2).sum(axis=2)
+    return total_mw
+
+
+def _compute_range_margins(
+    model: HorizonModel, room_mw: FloatArray, reach_mw: FloatArray, is_priced: BoolArray
+) -> FloatArray:
+    """Return the MW [(down, up), generator] by which a setpoint may miss its plan, although a ramp row is active.
+
+    The later intervals must have the room to make up for that. But without room now, the binding balance determines the
+    setpoint, and a narrower range would impose the plan's error on it.
+    """
+    total_mw = max(reach_mw[np.isfinite(reach_mw)].sum(), SMALLEST_REACH_MW)
+    fraction = (_sum_firm_room(model, room_mw)[::-1, 1:].min(axis=1) / total_mw).clip(max=_RAMP_MARGIN_FRACTION)
+    present_mw = np.delete(room_mw[:, 0], np.flatnonzero(is_priced), axis=1).sum(axis=1)
+    fraction = np.where(present_mw > _SMALLEST_HEADROOM_FRACTION * total_mw, fraction, _RAMP_MARGIN_FRACTION)
+    return np.where(is_priced, fraction[:, None], _RAMP_MARGIN_FRACTION) * reach_mw
