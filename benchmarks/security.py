@@ -5,6 +5,7 @@
     python -m benchmarks.security timing 24_ieee_rts 57_ieee --count 3 --seed 1
     python -m benchmarks.security stressed --count 40 --seed 1
     python -m benchmarks.security statuses --count 2000 --seed 1
+    python -m benchmarks.security prices --count 500 --seed 1
 
 `intervals` solves a cold interval and then warm ones. The load falls by 0.5% per interval and then rises again, with 1%
 of noise per bus. Each result is screened again, as is the plain optimum.
@@ -19,7 +20,7 @@ from the result and its states after the outages. Its first solve, with the resu
 cold solves, and up to 24 buses the cost and all prices with that SCOPF. At a kink, the one-sided differences differ.
 
 `statuses` draws networks with narrow reactive ranges and series capacitors. It compares each outage's status with an
-enumeration of the generators' modes.
+enumeration of the generators' modes. `prices` secures such networks, and compares one bus's price with differences.
 
 The limit after an outage is rating C, or 1.2 times rating A in a case whose median branch has no higher one.
 """
@@ -49,6 +50,7 @@ from tdopf.solver.transmission_only import solve_transmission
 from testbed.outage_statuses import Agreement, compare_statuses
 from testbed.public_data import PUBLIC_DATA_DIRECTORY
 from testbed.random_transmission import draw_network
+from testbed.secured_prices import PriceComparison, compare_prices
 from testbed.security import NetworkScreening, evaluate_security, solve_reference, solve_secured
 
 LOAD_STEP, LOAD_NOISE = 0.005, 0.01
@@ -237,9 +239,18 @@ def print_agreements(agreements: Iterable[dict[str, Agreement]]) -> None:
     print(dict(counts))
 
 
+def print_price_errors(comparisons: Iterable[list[PriceComparison]]) -> None:
+    counts = Counter[str]()
+    for index, each in ((index, each) for index, own in enumerate(comparisons) for each in own):
+        counts[f"{'wrong' if each.is_wrong else 'right'} {'where smooth' if each.is_smooth else 'beside a kink'}"] += 1
+        if each.is_wrong:
+            print(f"network {index}: {each.price:.2f} $/MWh against {each.saving:.2f} and {each.cost:.2f}", flush=True)
+    print(dict(counts))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("mode", choices=["intervals", "reference", "timing", "stressed", "statuses"])
+    parser.add_argument("mode", choices=["intervals", "reference", "timing", "stressed", "statuses", "prices"])
     parser.add_argument("cases", nargs="*", help="rts_gmlc, or the name of a PGLib case such as 2000_goc")
     parser.add_argument("--count", type=int, default=20, help="of intervals, of repeats or of drawn cases")
     parser.add_argument("--seed", type=int, default=1)
@@ -258,8 +269,11 @@ def main() -> None:
             accuracies = executor.map(partial(measure_accuracy, arguments.seed), range(arguments.count))
             print_accuracies(filter(None, accuracies))
             return
+        networks = (draw_network(arguments.seed, index) for index in range(arguments.count))
+        if arguments.mode == "prices":
+            print_price_errors(executor.map(partial(compare_prices, policy=SecurityPolicy(), buses=[2]), networks))
+            return
         if arguments.mode == "statuses":
-            networks = (draw_network(arguments.seed, index) for index in range(arguments.count))
             print_agreements(executor.map(compare_statuses, networks))
             return
         for line in executor.map(measures[arguments.mode], arguments.cases):

@@ -3,14 +3,11 @@
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
-from benchmarks.security import PRICE_TARGET, draw_stressed_case
 from benchmarks.stressed_feeders import compare_with_oracle
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.transmission_only import solve_transmission
-from testbed.security import solve_secured
 from tests.solver.test_documented_costs import assert_moves_cost_no_more_than_holding
 from tests.solver.test_excess_prices import create_grid, read_rows, solve_table
 from tests.support.known_failures import mark_known_failure
@@ -59,10 +56,3 @@ def test_moves_cost_no_more_than_holding_when_the_search_budget_is_spent(tmp_pat
 def test_shed_load_costs_no_more_than_that_of_ipopt(tmp_path):
     for seed in (61094, 61083, 61043):
         assert not compare_with_oracle(tmp_path / str(seed), seed)[0]
-
-
-@mark_known_failure("the passes end beside a kink of a value after an outage")
-def test_secured_price_at_a_kink_is_that_of_ipopt():
-    """``testbed.security.solve_reference`` gave the price of bus 6. It takes minutes, so it does not run here."""
-    _, network, policy = draw_stressed_case(93812, 4)
-    assert solve_secured(network, policy)[0].solution.price_per_mwh[5] == pytest.approx(584.4, rel=PRICE_TARGET)

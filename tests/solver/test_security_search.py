@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from benchmarks.security import read_case, scale_loads
-from tdopf.model.security import SecurityPolicy
+from tdopf.model.security import OVERLOAD_THRESHOLD, SecurityPolicy
+from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master import security
 from tdopf.solver.master.security_search import Beginning, Descent, PassResult, continue_descent
-from tdopf.solver.options import SecurityOptions
+from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.security import evaluate_security, solve_secured
 from tests.support.transmission_networks import create_network
@@ -82,4 +83,21 @@ def test_warm_results_have_no_more_collapses_than_their_plain_optima():
             evaluate_security(network, policy, each.solution) for each in (result, solve_transmission(network))
         )
         assert secured.collapse_count <= plain.collapse_count
+        assert secured.unpriced_excess <= OVERLOAD_THRESHOLD
         warm_start = result.warm_start
+
+
+@pytest.mark.parametrize(("closing_pass_limit", "is_priced"), [(0, False), (4, True)])
+def test_closing_passes_price_what_a_failed_pass_has_left(monkeypatch, closing_pass_limit, is_priced):
+    network, policy, complete_run, calls = create_network(), SecurityPolicy(rating_scale=1.2), security.complete_run, []
+
+    def fail_once(*arguments):
+        calls.append(arguments)
+        if len(calls) == 1:
+            raise ConvergenceError("did not converge")
+        complete_run(*arguments)
+
+    monkeypatch.setattr(security, "complete_run", fail_once)
+    options = SolverOptions(security=SecurityOptions(coarse_pass_limit=0, closing_pass_limit=closing_pass_limit))
+    solution = solve_secured(network, policy, options=options)[0].solution
+    assert (evaluate_security(network, policy, solution).unpriced_excess < OVERLOAD_THRESHOLD) == is_priced

@@ -3,7 +3,9 @@
 See docs/reference/security.md.
 """
 
+from copy import copy
 from dataclasses import replace
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -13,9 +15,11 @@ from tdopf.model.security import OVERLOAD_THRESHOLD
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.interface import ConvergenceError, MasterResult
 from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.loop import follow_central_path
 from tdopf.solver.master.path import Outcome
+from tdopf.solver.master.prices import add_prices
 from tdopf.solver.master.run import Run, complete_run
-from tdopf.solver.master.security_fitting import add_cuts, correct_offsets, cover_violations, fit_rows
+from tdopf.solver.master.security_fitting import add_cuts, add_trial_cuts, correct_offsets, cover_violations, fit_rows
 from tdopf.solver.master.security_pairs import (
     Pairs,
     choose_exact_pairs,
@@ -29,6 +33,7 @@ from tdopf.solver.master.security_screening import (
     describe_pass,
     estimate_price_error,
     has_only_exact_rows,
+    measure_damping_force,
     measure_work,
     price_rows,
     screen_iterate,
@@ -47,7 +52,7 @@ from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.secondary_costs import Damping
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
-SCREENING, SECURED = "screening", "secured"
+SCREENING, SECURED, PRICING = "screening", "secured", "pricing"
 
 
 class SecurityPasses:
@@ -90,7 +95,8 @@ class SecurityPasses:
     def begin_run(self) -> None:
         self._coarse_count = self._options.coarse_pass_limit
         self._reserve, self._correction_count = self._carried.reserve, 0
-        self._restoration = self._carried.restoration
+        self._restoration, self._closing_level = self._carried.restoration, 0
+        self._priced_iterate: CoupledIterate | None = None
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
         self.last_screening: ScreenedIterate | None = None  # Of a converged iterate.
 
@@ -134,34 +140,38 @@ class SecurityPasses:
 
     def finish_run(self, iterate: CoupledIterate, run: Run) -> None:
         """Solve the converged ``iterate`` again while its rows are wrong. It ends at a solution that was screened."""
-        # After a deferred screening, the first pass has all the work of a first run, and so its limit and screenings.
-        first_run = run._replace(revise=self.revise_rows) if self.has_deferred_screening else None
-        options = replace(run.options, iteration_limit=self._options.iteration_limit)
-        run = run._replace(options=options, revise=None)
-        best: tuple[CoupledIterate, ScreenedIterate] | None = None
-        is_small = measure_work(iterate) <= self._options.gap_work and has_only_exact_rows(iterate)
-        descent = Descent() if is_small and self._options.final_pass_limit else None
-        pass_limit = self._options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
-        for pass_count in count():
-            screening = self.last_screening = self._screen_iterate(iterate, may_be_final=True)
-            is_settled = not self._needs_revision(iterate, screening, is_converged=True)
-            if descent:
-                descent = continue_descent(descent, describe_pass(iterate, screening, is_settled), self._options)
-                is_last = not descent or measure_work(iterate) > self._options.search_work_limit
-            else:
-                is_last = is_settled or pass_count == pass_limit
-            if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
-                if is_last:
-                    break
-                best = iterate.save_solution(), screening
-            next_run, first_run = first_run or run, None
-            if is_last or self._repeat_run(iterate, next_run, screening, descent) == Outcome.FAILED:
-                saved, screening = best
-                iterate.restore_solution(saved)
-                break
+        pass_run = run._replace(
+            options=replace(run.options, iteration_limit=self._options.iteration_limit), revise=None
+        )
+        # After a run without screenings, the first pass has the work of a first run, and so its limit and screenings.
+        is_unscreened = self.has_deferred_screening or not run.is_first
+        first_run = run._replace(revise=self.revise_rows) if is_unscreened else pass_run
+        screening = self._repeat_passes(iterate, first_run, pass_run)
+        if self._options.final_pass_limit:
+            screening = self._close_passes(iterate, pass_run, screening)
+        self.last_screening = screening
         self._reserve = self._reserve.record_solution(screening.collapse_count, _has_reserve(iterate))
         self._final_rows = self._fit_final_rows(iterate, screening)
         self._final_restoration = screening.restoration
+
+    def solve_for_prices(self, iterate: CoupledIterate, run: Run) -> None:
+        """If a proximal term distorts the prices of ``iterate``, take them from a run of its rows without it."""
+        options, security = self._options, iterate.problem.security
+        if (
+            not (security and options.pricing_iteration_limit)
+            or measure_damping_force(iterate) <= options.largest_damping_force
+        ):
+            return
+        saved, outcome = iterate.save_solution(), Outcome.CONVERGED
+        try:
+            _continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
+            run_options = replace(run.options, iteration_limit=options.pricing_iteration_limit, restoration_limit=0)
+            follow_central_path(iterate, run_options, run.observe)
+            self._priced_iterate = copy(iterate)
+        except ConvergenceError:
+            outcome = Outcome.FAILED
+        iterate.restore_solution(saved)
+        iterate.path.record_stage(PRICING, outcome)
 
     def fit_intermediate_rows(self, iterate: CoupledIterate) -> None:
         """Prepare ``complete_result`` for a converged ``iterate`` before the end of ``finish_run``."""
@@ -174,6 +184,8 @@ class SecurityPasses:
     def complete_result(self, result: MasterResult, iterate: CoupledIterate) -> MasterResult:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
         solution = replace(result.unpriced_solution, security_rows=price_rows(iterate.point, self._task.policy))
+        if self._priced_iterate:
+            result = replace(result, add_prices=partial(add_prices, iterate=self._priced_iterate))
         warm_start, has_deferred = self.attach_final_rows(result.warm_start), self.has_deferred_screening
         return replace(result, unpriced_solution=solution, warm_start=warm_start, has_deferred_screening=has_deferred)
 
@@ -182,6 +194,54 @@ class SecurityPasses:
         return attach_rows(
             warm_start, CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate), *restoration)
         )
+
+    def _repeat_passes(self, iterate: CoupledIterate, first_run: Run, run: Run) -> ScreenedIterate:
+        """Leave ``iterate`` at the best solution, and return its screening."""
+        options = self._options
+        best: tuple[CoupledIterate, ScreenedIterate] | None = None
+        descent = Descent() if has_only_exact_rows(iterate) and options.final_pass_limit else None
+        is_searching = bool(descent) and measure_work(iterate) <= options.gap_work
+        pass_limit = options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
+        for pass_count in count():
+            screening = self.last_screening = self._screen_iterate(iterate, may_be_final=True)
+            is_settled = not self._needs_revision(iterate, screening, is_converged=True)
+            descent = descent and continue_descent(descent, describe_pass(iterate, screening, is_settled), options)
+            if is_searching:
+                is_last = not descent or measure_work(iterate) > options.search_work_limit
+            else:
+                is_last = is_settled or pass_count == pass_limit
+            if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
+                if is_last:
+                    return screening
+                best = iterate.save_solution(), screening
+            if (
+                is_last
+                or self._repeat_run(iterate, run if pass_count else first_run, screening, descent) == Outcome.FAILED
+            ):
+                break
+        assert best
+        iterate.restore_solution(best[0])
+        return best[1]
+
+    def _close_passes(self, iterate: CoupledIterate, run: Run, screening: ScreenedIterate) -> ScreenedIterate:
+        """While an excess is unpriced, make passes whose proximal term grows until they stay where their rows hold."""
+        if not _has_unpriced_excess(screening):
+            return screening
+        self.last_screening = screening
+        best = iterate.save_solution(), screening
+        for level in range(1, self._options.closing_pass_limit + 1):
+            self._closing_level = level
+            if self._repeat_run(iterate, run, screening, None) == Outcome.FAILED:
+                iterate.restore_solution(best[0])
+                screening = best[1]
+                continue
+            screening = self.last_screening = self._screen_iterate(iterate, may_be_final=True)
+            if self._rank_solution(iterate, screening) < self._rank_solution(*best):
+                if not _has_unpriced_excess(screening):
+                    return screening
+                best = iterate.save_solution(), screening
+        iterate.restore_solution(best[0])
+        return best[1]
 
     def _screen_iterate(self, iterate: CoupledIterate, *, may_be_final: bool) -> ScreenedIterate:
         restoration = self._restoration if self._restores_outages else None
@@ -224,9 +284,11 @@ class SecurityPasses:
         """Q is almost free, as is P among equal offers, so a pass can move them far beyond the range of its rows."""
         options, problem = self._options, iterate.problem
         level = self._correction_count - options.undamped_pass_count
-        if level < 0 or has_only_exact_rows(iterate):
-            return None
         weight = min(options.first_damping * options.damping_growth**level, options.largest_damping)
+        if self._closing_level:
+            level, weight = self._closing_level, options.largest_damping * options.closing_growth**self._closing_level
+        elif level < 0 or has_only_exact_rows(iterate):
+            return None
         generation = iterate.master.generation
         curvature = (
             weight * problem.network.base_mva**2 * np.array([options.active_damping_ratio * (level > 0), 1.0, 0.0])
@@ -248,8 +310,7 @@ class SecurityPasses:
         cost = compute_true_cost(iterate, screening)
         cost += self._options.price_preference * abs(cost) * estimate_price_error(iterate, screening)
         further_collapses = max(screening.collapse_count - self._reserve.tolerated_collapses - 1, 0)
-        has_unpriced_excess = screening.assessment.unpriced_excess > OVERLOAD_THRESHOLD
-        return further_collapses, has_unpriced_excess, screening.collapse_count, cost
+        return further_collapses, _has_unpriced_excess(screening), screening.collapse_count, cost
 
     def _repeat_run(
         self, iterate: CoupledIterate, run: Run, screening: ScreenedIterate, descent: Descent | None
@@ -281,7 +342,12 @@ class SecurityPasses:
         elif descent and descent.curvature:
             damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)
         self._correction_count += bool(len(screening.state.outage))
-        if (previous := iterate.problem.security) and len(previous.rows) and (not descent or descent.keeps_cuts):
+        previous = iterate.problem.security
+        if not (descent and descent.has_failed_step):
+            self._center = iterate.point
+        if previous and len(previous.rows) and descent and descent.has_failed_step:
+            rows = add_trial_cuts(self._center, previous.rows, screening.state, rows, pairs)
+        elif previous and len(previous.rows) and (not descent or descent.keeps_cuts):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping, screening.restoration.rows)
         error = screening.assessment.largest_error_pu
@@ -311,6 +377,10 @@ def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrie
     iterate.master = master
     iterate.recenter(barrier)
     iterate.screen_limits()
+
+
+def _has_unpriced_excess(screening: ScreenedIterate) -> bool:
+    return screening.assessment.unpriced_excess > OVERLOAD_THRESHOLD
 
 
 def _has_reserve(iterate: CoupledIterate) -> bool:

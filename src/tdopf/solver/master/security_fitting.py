@@ -6,7 +6,7 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import norm
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.solver.contingency.gradients import VOLTAGE_PER_POWER, list_gradient_terms
 from tdopf.solver.contingency.screening import OutageScreener
@@ -38,10 +38,12 @@ def fit_rows(
 
     exact = np.append(*(np.flatnonzero(is_exact & kind) for kind in (is_flow, ~is_flow)))
     term_limit, is_exact = options.correction_term_limit // (len(exact) or 1), np.zeros(count, np.bool_)
+    # With an omitted term, the descents of a small network stall under a proximal term. Each term causes fill-in.
+    smallest_term = options.smallest_correction * min(len(model.load) / max(options.exact_bus_limit, 1), 1.0) ** 2
     entries = [(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0, complex))]
     for indices, gradients in screener.compute_gradients(*split_pairs(terminal_count, pairs.select_pairs(exact))):
         factor[exact[indices]], is_exact[exact[indices]] = gradients.by_lost_branch, True
-        scale = np.where(is_flow[exact[indices]], 1.0, VOLTAGE_PER_POWER) * options.smallest_correction
+        scale = np.where(is_flow[exact[indices]], 1.0, VOLTAGE_PER_POWER) * smallest_term
         pair, variable, value = list_gradient_terms(model, gradients, scale, term_limit)
         entries.append((exact[indices[pair]], variable, value))
     row, variable, value = map(np.concatenate, zip(*entries, strict=True))
@@ -94,6 +96,31 @@ def add_cuts(
     return OutageRows.concatenate_rows([rows, replace(cuts, limit=limit, slot=slot)])
 
 
+def add_trial_cuts(
+    center: MasterPoint, previous: OutageRows, state: RowState, fitted: OutageRows, pairs: Pairs
+) -> OutageRows:
+    """Return ``previous``, which are exact at ``center``, with those of ``fitted`` that show why a step has failed.
+
+    ``fitted`` and ``pairs`` are of the step's end, where ``previous`` have ``state``. A value is not convex, so a new
+    row can be too high at ``center``. It is then lowered by twice that error, or it would form a false kink there.
+    """
+    own, indices = pairs.find_rows(state)
+    modelled, at_center = np.full((2, len(fitted)), -np.inf)
+    np.maximum.at(modelled, indices, state.excess[own])
+    previous_excess = _compute_excesses(center, previous)
+    np.maximum.at(at_center, indices, previous_excess[own])
+    worst = (previous_excess * ((fitted.monitor >> 1)[:, None] == previous.monitor >> 1)).max(axis=1, initial=0.0)
+    shift = 2 * (_compute_excesses(center, fitted) - np.where(pairs.has_row, at_center, worst)).clip(min=0.0)
+    is_added = pairs.excess - shift > modelled
+    # A pair without a free slot loses its cut with the lowest price.
+    slot_price = np.full((len(fitted), SLOT_COUNT), -1.0)
+    slot_price[indices, previous.slot[own]] = np.where(state.is_cut, state.price_share, np.inf)[own]
+    slot, is_kept = slot_price.argmin(axis=1), np.ones(len(previous), np.bool_)
+    is_kept[own] = ~(is_added[indices] & (previous.slot[own] == slot[indices]))
+    cuts = replace(fitted, limit=fitted.limit + shift, slot=slot).select_rows(is_added)
+    return OutageRows.concatenate_rows([previous.select_rows(is_kept), cuts])
+
+
 def cover_violations(problem: MasterProblem, iterate: MasterIterate, barrier: float) -> None:
     """Raise each excess of ``iterate`` above the violations of its rows, and center those rows at ``barrier``.
 
@@ -114,6 +141,12 @@ def cover_violations(problem: MasterProblem, iterate: MasterIterate, barrier: fl
         slack = np.maximum(value + growth[owner], _SMALLEST_SLACK_PU)
         iterate.s[changed] = np.append(iterate.x[excesses.start + grown], slack[own])
         iterate.z[changed] = barrier / iterate.s[changed]
+
+
+def _compute_excesses(point: MasterPoint, rows: OutageRows) -> FloatArray:
+    sums, x = list_row_values(point.formulation, rows), point.state.x
+    limit = rows.limit + rows.limit_slope * x[list_monitored_voltages(point.formulation, rows.monitor)]
+    return abs(sums.compute_values(x, point.state.terminal_power[sums.part_terminal])) - limit
 
 
 def _list_output_gradients(model: Formulation, rows: OutageRows) -> sparse.csr_array:

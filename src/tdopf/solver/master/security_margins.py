@@ -80,22 +80,22 @@ def advance_restoration(
     findings = task.screen_outages(point, query, may_be_final=False) if len(outages) else create_empty_findings()
     fitted, old = fit_margin_rows(master, findings, options.required_margin_pu), state.rows
     keys, old_keys = (compute_pair_keys(each.outage, each.monitor) for each in (fitted, old))
-    is_replaced, is_abandoned = np.isin(old_keys, keys), np.isin(old.outage, restoration.abandoned)
-    is_refuted = (state.margin < 0) & ~np.isin(old.outage, unsolved) & ~is_replaced
-    # A row for another bus guards against another cause of the collapse.
-    rows = (
-        OutageRows.concatenate_rows([fitted, old.select_rows(~(is_replaced | is_abandoned | is_refuted))])
-        if len(old)
-        else fitted
-    )
+    is_replaced, margin = np.isin(old_keys, keys), findings.margins.margin
+    measured = np.append(margin, np.inf)[
+        np.where(np.isin(old.outage, fitted.outage), np.searchsorted(fitted.outage, old.outage), -1)
+    ]
+    # An earlier row for another bus guards against another cause of the collapse, unless the screening refutes it.
+    is_too_low = state.is_binding & (state.margin < measured) if options.drops_conservative_rows else state.margin < 0
+    is_refuted = is_too_low & ~np.isin(old.outage, unsolved) & ~is_replaced
+    is_dropped = is_refuted | np.isin(old.outage, restoration.abandoned)
+    rows = OutageRows.concatenate_rows([fitted, old.select_rows(~(is_replaced | is_dropped))]) if len(old) else fitted
     rank = np.tril(rows.outage[:, None] == rows.outage, -1).sum(axis=1)
     restoration = restoration._replace(
         rows=rows.select_rows(rank < options.outage_row_limit),
         attempted=np.append(restoration.attempted, np.intersect1d(outages, unsolved)),
     )
-    margin = findings.margins.margin
-    error = abs(margin[np.searchsorted(fitted.outage, old.outage[is_replaced])] - state.margin[is_replaced])
-    is_unfinished = np.isin(fitted.outage, unsolved).any() or (state.is_binding & (is_abandoned | is_refuted)).any()
+    error = abs(measured - state.margin)[is_replaced]
+    is_unfinished = np.isin(fitted.outage, unsolved).any() or (state.is_binding & is_dropped).any()
     largest_error_pu = float((-margin).max(initial=0.0))
     return RestorationStep(restoration, bool(is_unfinished), float(state.price[is_replaced] @ error), largest_error_pu)
 
@@ -107,9 +107,10 @@ def abandon_outages(
     unaffordable = np.append(restoration.unaffordable, np.intersect1d(state.rows.outage[state.margin < 0], unsolved))
     is_abandoned = (unsolved[:, None] == unaffordable).sum(axis=1) >= options.unaffordable_pass_limit
     is_abandoned |= (unsolved[:, None] == restoration.attempted).sum(axis=1) >= options.pass_limit
-    return restoration._replace(
-        abandoned=np.union1d(restoration.abandoned, unsolved[is_abandoned]), unaffordable=unaffordable
-    )
+    # One that has regained its power flow is within reach, and without a row it would lose it again.
+    abandoned = np.union1d(np.intersect1d(restoration.abandoned, unsolved), unsolved[is_abandoned])
+    attempted, unaffordable = (each[np.isin(each, unsolved)] for each in (restoration.attempted, unaffordable))
+    return Restoration(restoration.rows, abandoned, attempted, unaffordable)
 
 
 def select_measured_outages(state: MarginState, unsolved: IntegerArray, count_limit: int) -> IntegerArray:

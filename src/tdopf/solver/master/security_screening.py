@@ -29,7 +29,7 @@ from tdopf.solver.transmission.outage_rows import NO_ROWS, decode_voltage_monito
 from tdopf.solver.transmission.problem import MasterPoint
 from tdopf.solver.transmission.report import build_solution
 
-_PRICE_ACCURACY = 0.02  # Of the largest price.
+_PRICE_ACCURACY = 0.02
 
 
 class ScreenedIterate(NamedTuple):
@@ -130,13 +130,20 @@ def compute_true_cost(iterate: CoupledIterate, screening: ScreenedIterate) -> fl
     return iterate.compute_objective() - steering_cost + screening.assessment.hidden_penalty
 
 
+def measure_damping_force(iterate: CoupledIterate) -> float:
+    """Return the proximal term's largest derivative, relative to the median price."""
+    if not (iterate.problem.security and (damping := iterate.problem.security.damping)):
+        return 0.0
+    force = iterate.cost_scale * abs(damping.curvature * (iterate.master.generation.ravel() - damping.center)).max()
+    price = np.median(abs(iterate.master.y[iterate.problem.network.buses.in_service, 0]))
+    return float(force / max(price, iterate.cost_scale * iterate.problem.network.base_mva))
+
+
 def estimate_price_error(iterate: CoupledIterate, screening: ScreenedIterate) -> float:
     """Return a value from 0 to 1 that grows with the proximal term's force, the gap and the share of inexact rows."""
-    state, security, options = screening.state, iterate.problem.security, iterate.options.security
+    state, options = screening.state, iterate.options.security
     error = float(state.price_share @ ~state.is_exact / (state.price_share.sum() or 1.0))
-    if security and (damping := security.damping):
-        force = iterate.cost_scale * abs(damping.curvature * (iterate.master.generation.ravel() - damping.center)).max()
-        error += force / (_PRICE_ACCURACY * abs(iterate.master.y).max() or 1.0)
+    error += measure_damping_force(iterate) / _PRICE_ACCURACY
     return min(
         error + screening.assessment.gap / (options.relative_gap * max(abs(iterate.compute_objective()), 1.0)), 1.0
     )
@@ -146,6 +153,7 @@ def describe_pass(iterate: CoupledIterate, screening: ScreenedIterate, is_settle
     options, state, cost = iterate.options.security, screening.state, compute_true_cost(iterate, screening)
     is_binding, tolerated_gap = state.price_share > BINDING_SHARE, options.descent_gap * max(abs(cost), 1.0)
     is_settled &= screening.assessment.gap + iterate.point.damping_cost <= tolerated_gap
+    is_settled &= measure_damping_force(iterate) <= options.largest_damping_force
     output = (iterate.master.generation * [1.0, 1.0, 0.0]).ravel()
     return PassResult(
         cost,

@@ -30,6 +30,7 @@ class Descent(NamedTuple):
     earlier_cost: float = np.inf  # The least of the earlier descents.
     has_tried_inexact_rows: bool = False
     collapse_count: int = 0  # Of the outages without a power flow at ``center``.
+    has_failed_step: bool = False  # The last pass did not become ``center``.
 
     @property
     def keeps_cuts(self) -> bool:
@@ -62,8 +63,8 @@ def continue_descent(descent: Descent, result: PassResult, options: SecurityOpti
     is_finished = was_exact and result.is_settled and (not descent.curvature or gain <= result.tolerated_gap)
     if is_finished or descent.pass_count >= options.descent_pass_limit:
         return _begin_next_descent(descent, result, options)
-    descent = descent._replace(pass_count=descent.pass_count + 1)
-    if gain >= 0 or not was_exact:
+    descent = descent._replace(pass_count=descent.pass_count + 1, has_failed_step=False)
+    if gain >= -result.tolerated_gap or not was_exact:
         return descent._replace(
             cost=result.cost,
             center=result.output,
@@ -71,7 +72,7 @@ def continue_descent(descent: Descent, result: PassResult, options: SecurityOpti
             collapse_count=result.collapse_count,
         )
     secant = -options.secant_damping * gain / max(float(np.square(result.output - descent.center).sum()), 1e-12)
-    return descent._replace(curvature=max(options.damping_growth * descent.curvature, secant))
+    return descent._replace(curvature=max(options.damping_growth * descent.curvature, secant), has_failed_step=True)
 
 
 def _begin_next_descent(descent: Descent, result: PassResult, options: SecurityOptions) -> Descent | None:
