@@ -23,3 +23,14 @@ So the second forecast of a burst pays for the copy, here about 0.13 s, which is
 Such a loss still starts the solve again from older warm starts.
 
 **A wrong guess.** The 3.3 s were attributed to the restart. That costs 0.3 s; the rest was the heartbeat.
+
+**Failed attempts at that loss.** In the simulation, with 24 feeders and a worker killed 0 to 0.4 s after a publication:
+
+| Attempt | Feeders with an older warm start, for a kill within 0.1 s | Cost |
+|---|---|---|
+| None | 4 | |
+| The next case waits until the copy is complete | 4: the only copy is gone before it is read | 0.19 s without a loss, and the whole limit of the wait with one |
+| `standby_mode = "mirror"` | 4: a standby follows the rounds, but does not finalize | Twice the rounds' work |
+
+No feeder started cold. A standby could recompute the warm start from the published attempt's request log, which would have to outlive its case; that was not built.
+`test_worker_that_is_lost_just_after_a_publication_takes_no_warm_start_with_it` in `tests/cluster/coordinator/test_simulation.py` is an expected failure.

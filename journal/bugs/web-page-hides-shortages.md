@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A shed fraction of 0.985 read "0", and the plan's shedding and prices were cut off | Cards had fixed shares of the width | No card of a wall display is narrower than its table. The cluster's card moved to the second row, and the two cards of limits share a column beside the plan |
+| A shed fraction of 0.985 read "0", and the plan's shedding and prices were cut off | Cards had fixed shares of the width | No card of a wall display is narrower than its table. The cluster's card moved to the second row, and the binding limits and the branches share a column if all cards are shown |
 | Five of eight alerts were out of view, and 17 binding rows hid ten violations | Nothing showed that a card scrolls | Every card counts the rows and columns out of view, in the colour of the worst. Red alerts and violations come first. The plan's shedding has an alert |
 | An overloaded case, or one short of reserve, was a green "published" | Two functions each knew some conditions | One function ranks them for every badge. A case has `reserve_shortfall_mw` |
 | The shortage's alerts depended on the order of the warnings | They were the first warnings | Red alerts come from the summary's numbers |

@@ -684,7 +684,8 @@ def test_binding_interface_is_congestion_and_a_reserve_shortfall_is_not_healthy(
     expect(page.locator("#congestion-count")).to_have_text("1")
     expect(page.locator("#limits tbody tr.warning").first).to_contain_text("interface.export")
     publish_forecast(client, "grouped", 2, b"element,requirement_mw\nreserve.system,5000\n")
-    expect(page.locator("#latest-state .badge.warning")).to_have_text("reserve short")
+    for panel in ("#latest-state", "#cases", "#convergence-state"):
+        expect(page.locator(f"{panel} .badge.warning")).to_have_text("reserve short")
 
 
 def test_binding_outage_without_a_penalty_is_not_shown_as_free(cluster, client, page, tmp_path):

@@ -66,6 +66,7 @@ def describe_case(case: CaseRecord) -> Case:
         violation_count=case.violation_count,
         unserved_mw=case.unserved_mw,
         penalty_cost=case.penalty_cost,
+        reserve_shortfall_mw=case.reserve_shortfall_mw,
         security=case.security,
         submitted_by=case.submitted_by,
         contribution_count=case.contribution_count,

@@ -177,6 +177,15 @@ async def test_paused_worker_with_the_only_new_warm_starts_is_replaced_from_the_
     assert lost_seconds < 0.44  # Virtual time. A heartbeat times out after 3 s.
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="warm starts are copied only after the publication")
+@simulate
+async def test_worker_that_is_lost_just_after_a_publication_takes_no_warm_start_with_it():
+    cluster, leader, _ = await start_warm_cluster()
+    second = await leader.solve_case()
+    await cluster.kill_worker("worker-0")
+    assert ((await leader.solve_case()).origins == second.states).all()
+
+
 @simulate
 async def test_short_pause_is_awaited_if_the_alternative_is_a_cold_start():
     cluster = SimulatedCluster()
