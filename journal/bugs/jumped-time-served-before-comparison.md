@@ -12,5 +12,5 @@
 
 **Limit.** A jump of under 5 s cannot be told from a slow comparison, and stays until a majority agrees. It sets `stale` early by that much.
 
-**Tests.** `test_two_of_three_hosts_regain_the_true_time_after_both_clocks_of_one_fail` in `tests/cluster/runtime/test_clock_faults.py`, and
-`test_new_result_is_not_stale_on_a_host_whose_monotonic_clock_has_jumped` in `test_outdated_clock.py`.
+**Tests.** `test_supervisor_states_its_time_after_a_jump_only_once_it_has_compared_the_clocks` and
+`test_new_result_is_not_stale_on_a_host_whose_monotonic_clock_has_jumped` in `tests/cluster/runtime/test_outdated_clock.py`.

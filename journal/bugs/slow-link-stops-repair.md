@@ -16,6 +16,8 @@ duplicates, so the later reads expired, and the next pass queued its requests be
 **Rejected on paper.** A measured rate: small blobs underestimate it, which would delay the hedge for a paused replica. Releasing a hedge's bytes when it is cancelled:
 reads finish in the order in which they hedge, so each would still be duplicated.
 
+With five replicas at 20 Mbit/s, the node is now ready with 60 MB within 46 s, where the link alone needs 24 s. It receives about 1.6 times what it stores (one run, sampled every 15 s).
+
 **Cost.** The reads that wait for a paused replica move to each other replica 2 MiB at a time, instead of all at once. A read from a hung disk outlasts its timeout while the same node sends other large replies.
 
 **Tests.** `tests/cluster/storage/test_catch_up.py`, and `test_only_a_large_reply_outlasts_its_timeout_and_only_while_it_arrives` in `tests/cluster/transport/test_transport.py`.

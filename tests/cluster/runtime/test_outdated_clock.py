@@ -164,6 +164,20 @@ def test_stale_result_is_not_fresh_on_a_resumed_host_that_reaches_no_other_super
             run_with_clock_error(read_after_suspension, -3600, True)
 
 
+def test_supervisor_states_its_time_after_a_jump_only_once_it_has_compared_the_clocks(deployment):
+    async def read_after_jump(context):
+        keeper, offset = clock_exchange.ClockKeeper(context, "c"), time.time() - time.monotonic() + 3600
+        keeper._state = ClockState(offset, UNBOUNDED_RANGE, True, compared_at=time.monotonic() - 3600)
+        reading = asyncio.create_task(keeper.read_clocks())
+        comparisons = asyncio.create_task(keeper.compare_clocks_periodically())
+        try:
+            return await asyncio.wait_for(reading, 60)
+        finally:
+            await cancel_tasks([comparisons])
+
+    assert abs(deployment.run(read_after_jump).confirmed_time - time.time()) < 60
+
+
 def test_new_result_is_not_stale_on_a_host_whose_monotonic_clock_has_jumped(deployment, run_with_clock_error):
     async def publish_result(context):
         grid = GridDriver(context)
