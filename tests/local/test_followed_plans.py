@@ -222,3 +222,17 @@ def test_shortage_that_the_plan_does_not_cause_keeps_its_terms(tmp_path):
     files = solve_rows(grid, "offset_minutes,element,p_mw\n5,bus.1,130\n5,bus.2,140")
     assert read_summary(files)["unserved_mw"] == pytest.approx(10, abs=0.2)
     assert read_column(files, "generators", "p_mw")[1] == pytest.approx(40, abs=0.2)
+
+
+def test_full_battery_with_an_efficiency_curve_does_not_cycle(tmp_path):
+    grid = read_feeder_grid(tmp_path, f"{STORAGE} %stored=100 EffCurve=inverter")
+    (files,) = run_closed_loop(grid, "cost_per_mwh", lambda _: [",gen.*,10", "f,storage.b,60"], 1)
+    assert read_column(files, "ders", "p_kw") == pytest.approx([0], abs=1)
+
+
+def test_generator_ramps_early_to_end_below_its_falling_maximum(tmp_path):
+    """Its maximum overrides the ramp limit only down to 60 MW, and the load falls to 50 MW."""
+    grid = read_two_bus_grid(tmp_path, tables={"generator_ramps": "element,ramp_mw\ngen.1,10"})
+    rows = lambda index: [f",gen.1,{60 if index > 3 else 80}", f",bus.2,{50 if index > 3 else 90}"]  # noqa: E731
+    results = run_closed_loop(grid, "p_mw", rows, 5)
+    assert [read_column(each, "generators", "p_mw")[0] for each in results[2:]] == pytest.approx([70, 60, 50], abs=0.1)

@@ -99,6 +99,8 @@ class Horizon:
     required_mwh: FloatArray | None = None  # [interval, battery]: a further floor, for which a battery must charge.
     setpoint_hours: float = inf  # For how long the binding case requires a battery to sustain its setpoint.
     model_p_max_mw: FloatArray | None = None  # Per generator, without a forecast. None for each interval's own.
+    # [interval - 1, generator]: it keeps its ramp limit even where its range could override that.
+    has_strict_ramp: BoolArray | None = None
     has_priced_duties: bool = False  # The feeders may exceed their normal limits, so no duty bounds a binding setpoint.
     has_margins: bool = False  # The advisory intervals allow for the errors of the plan; see ``plan/margins.py``.
 

@@ -2,7 +2,6 @@
 
 from tdopf.local.solve import LocalSolver
 from testbed.service import format_interval
-from tests.support.known_failures import mark_known_failure
 from tests.support.two_bus_grid import parse_rows, read_column, read_summary, read_two_bus_grid
 
 BATTERY = "mpc.gen(3, 9) = 40; mpc.gen(3, 10) = -40; mpc.gencost(3, 5) = 0; mpc.reserves.req = 1;"
@@ -30,7 +29,6 @@ def test_battery_sells_its_energy_if_other_reserve_is_cheap(tmp_path):
     assert read_column(results[1], "batteries", "final_kwh")[0] < 21_000
 
 
-@mark_known_failure("a plan keeps the energy for the whole of its first award, or for none of it", AssertionError)
 def test_battery_keeps_only_the_energy_that_other_reserve_cannot_replace(tmp_path):
     reserves = "mpc.reserves.zones = [0 1 1]; mpc.reserves.cost = [1.1; 1]; mpc.reserves.qty = [10; 40];"
     assert read_column(solve_intervals(tmp_path, reserves)[1], "batteries", "final_kwh")[0] < 21_000

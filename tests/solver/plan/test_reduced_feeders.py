@@ -91,3 +91,9 @@ def test_window_limits_the_voltage_as_far_as_that_is_feasible(lowest_pu, expecte
     horizon = update_interval(horizon, 1, "buses", 0, shunt_mw=10)
     plan = solve_plan(calibrate_feeder(horizon, window_pu=[[lowest_pu], [1.3]]))
     assert plan.generator_p_mw[1, 0] == pytest.approx(106.5 + 10 * expected_pu**2, abs=1e-3)
+
+
+def test_der_that_was_idle_at_a_high_offer_is_available_after_that_falls():
+    horizon = add_feeder(create_one_bus_horizon([100] * 2, [40]), discharge_cost_per_mwh=90.0)
+    plan = solve_plan(calibrate_feeder(horizon, group_p_mw=[0.0], boundary_mva=[10.5 + 3j]))
+    np.testing.assert_allclose(plan.group_p_mw, 4, atol=1e-3)

@@ -174,14 +174,13 @@ def _list_battery_columns(
     def stack_column(name: str) -> FloatArray:
         return np.array([each.columns.get(name, unstated) for each in intervals])
 
-    efficiencies = np.where(is_storage, [ders.charge_efficiency, ders.discharge_efficiency], 1.0)
+    efficiencies = _compute_efficiencies(ders)  # With others in the offers, cycling would seem to create value.
     final_value = override_values(feeder.conditions.der_cost_per_mwh, intervals[-1].columns.get("cost_per_mwh"))
     offers = add_energy_value(list(map(stack_column, OFFER_COLUMNS)), final_value, *efficiencies)
-    lowest_efficiencies = _compute_efficiencies(ders)
     return {
         "stored_mwh": binding.der_stored_kwh / 1e3,
-        "charge_efficiency": lowest_efficiencies[0],
-        "discharge_efficiency": lowest_efficiencies[1],
+        "charge_efficiency": efficiencies[0],
+        "discharge_efficiency": efficiencies[1],
         "idle_mw": np.where(is_storage, ders.rules.idle_kw, 0.0) / efficiencies[1] / 1e3,
         "floor_mwh": np.where(is_storage, np.fmax(ders.reserve_kwh, stack_column("min_stored_kwh")), 0.0) / 1e3,
         "capacity_mwh": np.broadcast_to(np.where(is_storage, ders.capacity_kwh, binding.der_stored_kwh), shape) / 1e3,

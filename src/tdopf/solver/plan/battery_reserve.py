@@ -2,7 +2,7 @@
 
 An award needs its own energy and that of one step at the highest output, which meets ``limit_battery_reserve`` at any
 setpoint. A first run ignores that rule. If its awards lack energy, there are two restrictions that meet it: floors for
-those awards, or the awards that its energy permits.
+those awards, or the awards that its energy permits. If the second leaves a shortfall, a third has floors for that.
 """
 
 from dataclasses import replace
@@ -12,6 +12,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.plan import Horizon
+from tdopf.model.reserves import compute_shortfalls, compute_zone_maxima
 from tdopf.solver.plan.storage import compute_highest_energy
 
 _TOLERANCE_MW = 0.01
@@ -42,6 +43,27 @@ def list_restrictions(horizon: Horizon, reserve_mw: FloatArray, stored_mwh: Floa
     highest_mwh = compute_highest_energy(batteries, horizon.duration_hours)
     award_mw = np.minimum(award_mw + _TOLERANCE_MW, rule.compute_largest_awards(highest_mwh))
     return [_reserve_energy(horizon, rule, each * (each > 2 * _TOLERANCE_MW)) for each in (award_mw, permitted_mw)]
+
+
+def cover_shortfalls(horizon: Horizon, reserve_mw: FloatArray, first_mw: FloatArray) -> list[Horizon]:
+    """Return the horizon in which the batteries add to ``reserve_mw`` what its zones lack, if they lack any.
+
+    ``first_mw`` has the awards of the first run, which are the most that they add up to. Both are [interval, generator].
+    """
+    if not (rule := _build_rule(horizon)):
+        return []
+    tables = [each.reserves for each in horizon.networks if each.reserves]
+    pairs = zip(tables, reserve_mw[:, : len(horizon.ramp_mw_per_hour)], strict=True)
+    missing_mw = np.array(
+        [compute_zone_maxima(each, compute_shortfalls(each, mw, _TOLERANCE_MW)) for each, mw in pairs]
+    )
+    rows = horizon.batteries.generator_index[rule.battery]
+    award_mw = np.minimum(reserve_mw[:, rows] + missing_mw[:, rows], first_mw[:, rows])
+    if not (missing_mw[1:, rows].any() and (award_mw < first_mw[:, rows] - _TOLERANCE_MW)[1:].any()):
+        return []
+    highest_mwh = compute_highest_energy(horizon.batteries, horizon.duration_hours)
+    award_mw = np.minimum(award_mw + _TOLERANCE_MW, rule.compute_largest_awards(highest_mwh))
+    return [_reserve_energy(horizon, rule, award_mw * (award_mw > 2 * _TOLERANCE_MW))]
 
 
 def _build_rule(horizon: Horizon) -> _Rule | None:

@@ -72,8 +72,8 @@ class HorizonModel:
 
         tables = [self._replace_battery_ranges(index) for index in range(self.interval_count)]
         route_mw = None if route_pu is None else self.base_mva * route_pu[:, : self.own_count]
-        # The MW [(down, up), interval - 1, generator] of the ramps.
-        tables, self.reach_mw = resolve_ramps(horizon, tables, route_mw)
+        # The MW [(down, up), interval - 1, generator] of the ramps, and their own limits before any widening.
+        tables, self.reach_mw, self.step_mw = resolve_ramps(horizon, tables, route_mw)
         self.batteries = self._resolve_batteries(self._limit_batteries(tables))
         self.islands = [self._build_island(index, table) for index, table in enumerate(tables)]
 
@@ -154,7 +154,8 @@ class HorizonModel:
     def _limit_batteries(self, tables: list[Generators]) -> Batteries:
         """Return the batteries with the ranges that their generators and their feeders' statuses leave."""
         batteries, der, own = self.horizon.batteries, self._der_batteries, self._own_batteries
-        range_mw = narrow_battery_ranges(self.horizon, np.array([batteries.p_min_mw, batteries.p_max_mw]))
+        range_mw = np.array([batteries.p_min_mw, batteries.p_max_mw])
+        range_mw = narrow_battery_ranges(self.horizon, range_mw, self.feeders.loss_fraction)
         range_mw[:, :, der] *= self.feeders.in_service[:, batteries.feeder_index[der]]
         for interval, table in enumerate(tables):
             own_mw = np.where(table.in_service, [table.p_min_mw, table.p_max_mw], 0.0)

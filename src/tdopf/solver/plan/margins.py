@@ -13,7 +13,10 @@ from tdopf.model.plan import Horizon
 _TOLERANCE_MW = 0.01
 _RAMP_FRACTION, _LARGEST_RAMP_FRACTION = 1e-3, 0.02
 _ENERGY_FRACTION, _LARGEST_ENERGY_FRACTION = 5e-4, 5e-3
-_DRAW_FRACTION = 0.02  # Of a change of a reduced feeder's net load or storage, by which its draw changes further.
+_DRAW_FRACTION = 0.02  # Of a change of a reduced feeder's net load, by which its draw changes further.
+# Of a change of a battery's output, which also moves the voltage and so the loads. Between these, it is this part of
+# the fraction by which the feeder's calibrated draw differs from its nominal load.
+_STORAGE_FRACTION_RANGE, _STORAGE_FRACTION_PER_LOSS = (0.01, 0.08), 0.5
 
 
 def compute_ramp_margin(horizon: Horizon, reach_mw: FloatArray) -> FloatArray:
@@ -29,15 +32,19 @@ def compute_energy_margin(horizon: Horizon, rated_mw: FloatArray) -> FloatArray:
     return horizon.has_margins * np.outer(horizon.duration_hours.cumsum() - horizon.duration_hours[0], margin_mw)
 
 
-def narrow_battery_ranges(horizon: Horizon, range_mw: FloatArray) -> FloatArray:
+def narrow_battery_ranges(horizon: Horizon, range_mw: FloatArray, loss_fraction: FloatArray) -> FloatArray:
     """Return ``range_mw`` [(lowest, highest), interval, battery] with a margin for the feeders' losses.
 
     A battery's gain was calibrated at one output, so the margin grows with the distance from that. A duty remains.
+    ``loss_fraction`` is per feeder.
     """
     if not (horizon.has_margins and horizon.calibration):
         return range_mw
-    margin_mw = _DRAW_FRACTION * np.nan_to_num(range_mw - horizon.calibration.battery_p_mw.clip(*range_mw))
-    margin_mw[:, 0], margin_mw[:, :, horizon.batteries.feeder_index < 0] = 0.0, 0.0
+    fraction = np.append((_STORAGE_FRACTION_PER_LOSS * loss_fraction).clip(*_STORAGE_FRACTION_RANGE), 0.0)
+    margin_mw = fraction[horizon.batteries.feeder_index] * np.nan_to_num(
+        range_mw - horizon.calibration.battery_p_mw.clip(*range_mw)
+    )
+    margin_mw[:, 0] = 0.0
     lowest_mw, highest_mw = range_mw - margin_mw
     return np.array([np.minimum(lowest_mw, range_mw[0].clip(0)), np.maximum(highest_mw, range_mw[1].clip(max=0))])
 

@@ -23,9 +23,10 @@ _ROUTE_MARGIN_FRACTION = 0.25  # Of one step's ramp.
 @np.errstate(invalid="ignore")
 def resolve_ramps(
     horizon: Horizon, tables: Sequence[Generators], route_mw: FloatArray | None
-) -> tuple[list[Generators], FloatArray]:
+) -> tuple[list[Generators], FloatArray, FloatArray]:
     """Return each interval's generators, and the MW [(down, up), interval - 1, generator] of their moves into the next.
 
+    The third value has the MW [interval - 1, generator] of the ramp limits alone.
     Some schedule of each generator is strictly within both. It ramps early for a later minimum load, as far as it can.
     A maximum or a schedule takes precedence over the ramp limit, which is widened for it. A limit that cannot bind is
     infinite. ``route_mw`` is ``HorizonModel``'s ``route_pu`` for these generators.
@@ -35,6 +36,7 @@ def resolve_ramps(
     tables = [_divide_units(each, has_ramp) for each in tables]
     hours[: len(route_mw) - 1] = hours[: len(route_mw) - 1].clip(max=hours[0])
     reach_mw, previous_mw = np.full((2, len(hours), len(ramp)), np.inf), _get_output_range(tables[0])
+    steps_mw = []
     for index, table in enumerate(tables[1:], 1):
         lowest, highest = previous_mw
         # A generator that returns has one binding interval to move from 0 MW, however long it was out of service.
@@ -53,6 +55,9 @@ def resolve_ramps(
         reachable_mw, interior = np.array([from_lowest[0], from_highest[1]]), _INTERIOR_FRACTION * step
         forced = np.array([highest - from_highest[0], from_lowest[1] - lowest])
         is_forced = forced > step + _FIXED_WIDTH_MW
+        steps_mw.append(step)
+        if horizon.has_strict_ramp is not None:
+            is_forced &= ~horizon.has_strict_ramp[index - 1]
         reach = np.where(is_forced, forced + interior, step)
 
         own_mw = _get_output_range(table)
@@ -75,7 +80,7 @@ def resolve_ramps(
         can_bind = table.in_service & (reach + _FIXED_WIDTH_MW < [highest - range_mw[0], range_mw[1] - lowest])
         reach_mw[:, index - 1] = down, up = np.where(can_bind, reach, np.inf)
         previous_mw = np.array([np.fmax(range_mw[0], lowest - down), np.fmin(range_mw[1], highest + up)])
-    return tables, reach_mw
+    return tables, reach_mw, np.array(steps_mw)
 
 
 def build_ramp_rows(reach_pu: FloatArray, members_per_interval: int = 1) -> RowGroup:

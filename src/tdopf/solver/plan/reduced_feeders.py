@@ -40,6 +40,8 @@ class ReducedFeeders:
         output_mw += _sum_by_feeder(batteries.feeder_index[is_der], battery_mw, count)
         loss_mva = calibration.boundary_mva + output_mw + 1j * calibration.der_q_mvar - calibration.load_mva
         loss_mva, load_mw = np.where(np.isfinite(loss_mva), loss_mva, 0), calibration.load_mva.real
+        # Per feeder.
+        self.loss_fraction = np.divide(abs(loss_mva.real), load_mw, out=np.zeros(count), where=load_mw > 0)
         ratio = np.divide(totals.load_mva.real, load_mw, out=np.ones(self.in_service.shape), where=load_mw > 0)
         # Losses are quadratic. A negative part is due to loads that follow the voltage, or to capacitors.
         ratio, loss_mw, loss_mvar = ratio.clip(0, _LARGEST_LOAD_RATIO), loss_mva.real, loss_mva.imag

@@ -71,7 +71,7 @@ class Start(StrEnum):
     ELASTIC = "plan_elastic"  # Cold, with priced imbalances, after the others have failed.
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
     SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
-    RESTRICTED = "plan_restricted"  # With the energy for the batteries' reserve, from the first run's dispatch.
+    RESTRICTED = "plan_restricted"  # With stricter ramps or the energy for reserve, from the first run's dispatch.
     REDUCED = "plan_reduced"  # Like ELASTIC, without the effort for the intervals that cannot be saved.
     RELAXED = "plan_relaxed"  # Like CROSSING after failures, with small costs.
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.

@@ -58,6 +58,13 @@ def list_reserve_restrictions(model: HorizonModel, point: MasterPoint) -> list[H
     return list_restrictions(horizon, reserve_mw, stored_mwh)
 
 
+def get_awards(model: HorizonModel, point: MasterPoint) -> FloatArray:
+    """Return the MW [interval, row of an island] of a horizon with reserve zones."""
+    reserve_mw = build_solution(point.problem, point.iterate, np.empty(0), np.empty(0)).reserve_mw
+    assert reserve_mw is not None
+    return reserve_mw.reshape(model.interval_count, -1)
+
+
 def compute_cost(model: HorizonModel, point: MasterPoint) -> float:
     """Return the horizon's cost in $: of the offers, the reserve, shed load, imbalances and reserve shortfalls."""
     network, formulation, generation = point.problem.network, point.formulation, point.iterate.generation

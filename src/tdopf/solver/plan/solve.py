@@ -13,11 +13,19 @@ from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.path import Outcome, SolvePath
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.plan import crossing
+from tdopf.solver.plan.battery_reserve import cover_shortfalls
 from tdopf.solver.plan.crossing import CrossingState, PlannedInterval, Target
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.imbalances import sum_imbalances
+from tdopf.solver.plan.room import find_impossible_moves
 from tdopf.solver.plan.runs import RunInputs, Solution, Start, execute_run
-from tdopf.solver.plan.schedule import UNSERVED_TOLERANCE_MW, build_plan, compute_cost, list_reserve_restrictions
+from tdopf.solver.plan.schedule import (
+    UNSERVED_TOLERANCE_MW,
+    build_plan,
+    compute_cost,
+    get_awards,
+    list_reserve_restrictions,
+)
 
 ITERATION_BUDGET = 250  # Of all runs of a plan, without its final N-1 passes.
 _ELASTIC_ITERATION_BUDGET = 150  # If those have all failed.
@@ -90,6 +98,7 @@ class _PlanSolve:
             for solution in find_solutions():  # noqa: B007
                 pass
             solution = solution and self._omit_lost_intervals(solution)
+            solution = solution and self._restrict_ramps(solution)
             solution = solution and self._restrict_reserves(solution)
         except SolveError as error:
             if not (solution or isinstance(error, _BudgetSpentError)):
@@ -171,10 +180,28 @@ class _PlanSolve:
             return first
         return self._execute_run(Start.REDUCED, HorizonModel(self._horizon, is_elastic=True, is_lost=is_lost)) or first
 
+    def _restrict_ramps(self, first: Solution) -> Solution:
+        """Return a solution that keeps the ramp limits on which ``first`` depends, or else ``first``."""
+        model, dispatch = first.model, first.get_dispatch()
+        if not (
+            is_impossible := find_impossible_moves(model, model.base_mva * dispatch[:, : model.generator_count])
+        ).any():
+            return first
+        model = model.replace_horizon(replace(model.horizon, has_strict_ramp=is_impossible))
+        return self._execute_run(Start.RESTRICTED, model, dispatch) or first
+
     def _restrict_reserves(self, first: Solution) -> Solution:
         """Return the cheapest solution in which the batteries have the energy for their awards, or else ``first``."""
-        models = map(first.model.replace_horizon, list_reserve_restrictions(first.model, first.iterate.point))
-        solutions = filter(None, (self._execute_run(Start.RESTRICTED, each, first.get_dispatch()) for each in models))
+
+        def solve_horizons(horizons: list[Horizon]) -> list[Solution]:
+            models = map(first.model.replace_horizon, horizons)
+            return list(
+                filter(None, (self._execute_run(Start.RESTRICTED, each, first.get_dispatch()) for each in models))
+            )
+
+        if solutions := solve_horizons(list_reserve_restrictions(first.model, first.iterate.point)):
+            last_mw, first_mw = (get_awards(each.model, each.iterate.point) for each in (solutions[-1], first))
+            solutions += solve_horizons(cover_shortfalls(first.model.horizon, last_mw, first_mw))
         return min(solutions, key=lambda each: compute_cost(each.model, each.iterate.point), default=first)
 
     def _continue_crossing(self, model: HorizonModel) -> Solution | None:

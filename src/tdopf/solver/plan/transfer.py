@@ -17,6 +17,7 @@ from tdopf.solver.plan.coupling import IntervalCoupling
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.margins import compute_energy_margin
 from tdopf.solver.plan.ramps import SMALLEST_REACH_MW
+from tdopf.solver.plan.room import compute_room, sum_firm_room
 from tdopf.solver.plan.storage import (
     CAPACITY_GROUP,
     StorageChain,
@@ -80,7 +81,7 @@ def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArra
     ramp_slope = is_priced * np.maximum(abs(ramp_cost), _SMALLEST_RAMP_RISE_PER_MWH) / (_RAMP_SPAN_FRACTION * reach_mw)
 
     # An offer that the cap flattens no longer excludes other minima, so the range does.
-    own_mw, room_mw = np.array([generators.p_min_mw, generators.p_max_mw]), _compute_room(model, p_mw)
+    own_mw, room_mw = np.array([generators.p_min_mw, generators.p_max_mw]), compute_room(model, p_mw)
     is_flattened = ramp_slope > _compute_largest_slopes(ramp_cost, own_mw - planned_mw, largest_costs)
     margin_mw = _compute_range_margins(model, room_mw, reach_mw, is_priced)
     range_mw = np.array([planned_mw - margin_mw[0], planned_mw + margin_mw[1]])
@@ -114,7 +115,7 @@ def build_transfer(model: HorizonModel, costs: OpportunityCosts, p_mw: FloatArra
         battery_charge_value_per_mwh=np.minimum(charge_value, discharge_cost),
         battery_discharge_cost_per_mwh=discharge_cost,
         battery_cost_per_mw2h=batteries.cost_per_mw2h[0] + battery_slope / 2,
-        battery_p_max_mw=_compute_battery_bounds(model, battery_p_mw, _sum_firm_room(model, room_mw)[1]),
+        battery_p_max_mw=_compute_battery_bounds(model, battery_p_mw, sum_firm_room(model, room_mw)[1]),
     )
 
 
@@ -180,24 +181,6 @@ def _compute_battery_bounds(model: HorizonModel, planned_mw: FloatArray, headroo
     return np.where((required_mwh > own_mwh) & (bound_mw < batteries.p_max_mw[0]), bound_mw, np.inf)
 
 
-def _compute_room(model: HorizonModel, p_mw: FloatArray) -> FloatArray:
-    """Return the MW [(down, up), interval, row of an island] by which each output could move in that interval alone."""
-    tables, own = [each.generators for each in model.islands], slice(model.own_count)
-    lowest_mw, highest_mw = np.stack(
-        [np.where(each.in_service, [each.p_min_mw, each.p_max_mw], 0) for each in tables], 1
-    )
-    previous_mw = model.sum_own_outputs(p_mw)[:-1]
-    lowest_mw[1:, own] = np.maximum(lowest_mw[1:, own], previous_mw - model.reach_mw[0])
-    highest_mw[1:, own] = np.minimum(highest_mw[1:, own], previous_mw + model.reach_mw[1])
-    return np.array([p_mw - lowest_mw, highest_mw - p_mw]).clip(0)
-
-
-def _sum_firm_room(model: HorizonModel, room_mw: FloatArray) -> FloatArray:
-    """Return [(down, up), interval], without the batteries, whose energy may not permit a move."""
-    total_mw: FloatArray = np.delete(room_mw, model.battery_rows.ravel(), axis=2).sum(axis=2)
-    return total_mw
-
-
 def _compute_range_margins(
     model: HorizonModel, room_mw: FloatArray, reach_mw: FloatArray, is_priced: BoolArray
 ) -> FloatArray:
@@ -207,7 +190,7 @@ def _compute_range_margins(
     setpoint, and a narrower range would impose the plan's error on it.
     """
     total_mw = max(reach_mw[np.isfinite(reach_mw)].sum(), SMALLEST_REACH_MW)
-    fraction = (_sum_firm_room(model, room_mw)[::-1, 1:].min(axis=1) / total_mw).clip(max=_RAMP_MARGIN_FRACTION)
+    fraction = (sum_firm_room(model, room_mw)[::-1, 1:].min(axis=1) / total_mw).clip(max=_RAMP_MARGIN_FRACTION)
     present_mw = np.delete(room_mw[:, 0], np.flatnonzero(is_priced), axis=1).sum(axis=1)
     fraction = np.where(present_mw > _SMALLEST_HEADROOM_FRACTION * total_mw, fraction, _RAMP_MARGIN_FRACTION)
     return np.where(is_priced, fraction[:, None], _RAMP_MARGIN_FRACTION) * reach_mw
