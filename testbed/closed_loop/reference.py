@@ -35,27 +35,22 @@ def count_served_intervals(scenario):
 
 
 def _build_inputs(grid, feeders, forecast):
-    """Take the inputs of a plan, without its duties."""
+    """Take the inputs of a plan, without the batteries' limits in their feeders."""
     settings, reduced = grid.header.settings, []
     for feeder, overrides in zip(feeders, join_advisory_overrides(forecast), strict=True):
         feeder.begin_case(overrides, settings, None)
         reduced.append(feeder.reduce_horizon(overrides, 1.0))
     horizon = build_horizon(grid.header, forecast, reduced, None)
-    batteries = horizon.batteries
-    horizon = replace(
-        horizon,
-        networks=_limit_starts(horizon),
-        ramp_mw_per_hour=(1 - SLACK) * horizon.ramp_mw_per_hour,
-        batteries=replace(
-            batteries, p_min_mw=np.where(batteries.feeder_index < 0, batteries.p_min_mw, -batteries.p_max_mw)
-        ),
-        shortage=None,
-    )
+    ders = [np.flatnonzero(each.der_group < 0) for each in reduced]
+    rated_mw = [feeder.circuit.ders.nominal_kw[rows] / 1e3 for feeder, rows in zip(grid.feeders, ders, strict=True)]
+    rated_mw, batteries = np.concatenate([np.empty(0), *rated_mw]), horizon.batteries
+    batteries.p_min_mw[:, : len(rated_mw)], batteries.p_max_mw[:, : len(rated_mw)] = -rated_mw, rated_mw
+    ramp_mw_per_hour = (1 - SLACK) * horizon.ramp_mw_per_hour
+    horizon = replace(horizon, networks=_limit_starts(horizon), ramp_mw_per_hour=ramp_mw_per_hour, shortage=None)
     conditions = [
         [_hold_devices(apply_overrides(*pair, settings)) for pair in zip(grid.feeders, each.feeders, strict=True)]
         for each in (forecast, *forecast.advisory)
     ]
-    ders = [np.flatnonzero(each.der_group < 0) for each in reduced]
     return horizon, ExactFeeders(list(grid.feeders), conditions, np.concatenate([np.empty(0, int), *ders]))
 
 

@@ -236,3 +236,12 @@ def test_generator_ramps_early_to_end_below_its_falling_maximum(tmp_path):
     rows = lambda index: [f",gen.1,{60 if index > 3 else 80}", f",bus.2,{50 if index > 3 else 90}"]  # noqa: E731
     results = run_closed_loop(grid, "p_mw", rows, 5)
     assert [read_column(each, "generators", "p_mw")[0] for each in results[2:]] == pytest.approx([70, 60, 50], abs=0.1)
+
+
+def test_slow_unit_covers_what_a_battery_cannot_export(tmp_path):
+    """The trunk carries 650 kW, so the battery of 2 MW lowers the feeder's draw by only 750 kW."""
+    commands = f"{STORAGE} kva=2000 kwrated=2000 kwhrated=4000 %stored=90"
+    grid = read_feeder_grid(tmp_path, commands, amps=30, kw=100, fields="mpc.gen(3, 9) = 0;", ramps="gen.2,0.5")
+    rows = lambda index: [f",bus.2,{102.5 if index > 4 else 99}", "f,storage.b,,20"]  # noqa: E731
+    results = run_closed_loop(grid, "p_mw,cost_per_mwh", rows, 6)
+    assert read_column(results[5], "generators", "p_mw")[1] == pytest.approx(1.85, abs=0.1)

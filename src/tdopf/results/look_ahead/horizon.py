@@ -67,9 +67,10 @@ def raise_supply_voltages(exact: ExactFeeders, plan: Plan) -> ExactFeeders:
     """Return ``exact`` with the bus voltages at which the next case finds the duties.
 
     Loads that follow the voltage draw it down to their limit, at which a battery's present output looks like a duty.
-    So a higher voltage counts if the network supplies it in every interval of ``plan``.
+    So a higher voltage counts if the network supplies it in every interval of ``plan``, and the feeder admits it.
     """
-    return replace(exact, voltage_pu=np.maximum(exact.voltage_pu, plan.feeder_voltage_pu.min(axis=0)))
+    planned_pu = np.fmin(plan.feeder_voltage_pu.min(axis=0), exact.window_pu[1])
+    return replace(exact, voltage_pu=np.maximum(exact.voltage_pu, planned_pu))
 
 
 def build_horizon(

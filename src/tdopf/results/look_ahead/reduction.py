@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
+from itertools import compress
 
 import numpy as np
 
@@ -86,14 +88,19 @@ def reduce_feeder(
         movable = [replace(intervals[0], **{name: getattr(binding, name) for name in _DEVICE_FIELDS})]
         for (switched, _), conditions, each in zip(models[1:], intervals[1:], overrides.advisory, strict=True):
             movable.append(_move_devices(switched, conditions, each, binding, settings))
-        indices = np.flatnonzero(is_battery)
-        batteries["p_min_mw"] = assign_duties(
-            DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu),
-            [(formulation, each) for (_, formulation), each in zip(models, movable, strict=True)],
-            is_battery,
-            Batteries(indices, indices, **batteries),
-            np.array([each.interval_hours for each in interval_overrides]),
+        pairs = [(formulation, each) for (_, formulation), each in zip(models, movable, strict=True)]
+        create_finder = partial(DutyFinder, is_battery, settings.emergency_limits)
+        indices, hours = np.flatnonzero(is_battery), np.array([each.interval_hours for each in interval_overrides])
+        lowest_mw = assign_duties(
+            create_finder(bus_voltage_pu), pairs, is_battery, Batteries(indices, indices, **batteries), hours
         )
+        # Only a ramp can leave a gap where a battery was counted on, and with priced limits a shortage pays for export.
+        if settings.generator_ramp_mw is not None and not settings.emergency_limits and in_service.any():
+            # Losses draw the voltage up to the feeder's limit, at which the present output looks like the highest.
+            finder = create_finder(min(bus_voltage_pu, 1.0))
+            highest_kw = np.array(finder.find_highest_outputs(list(compress(pairs, in_service))))
+            batteries["p_max_mw"][in_service] = np.maximum(highest_kw[:, is_battery] / 1e3, lowest_mw[in_service])
+        batteries["p_min_mw"] = lowest_mw
     regulators = slice(len(feeder.circuit.regulators))
     return ReducedFeeder(
         has_regulator=bool((binding.device_setting_min < binding.device_setting_max)[regulators].any()),

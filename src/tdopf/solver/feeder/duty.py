@@ -1,6 +1,7 @@
 """The batteries' duty in their own feeder: the lowest output at which it stays within its limits.
 
-A negative duty limits charging. The feeder is solved exactly, at a fixed bus voltage and with relaxed devices.
+A negative duty limits charging, and the highest such output limits export.
+The feeder is solved exactly, at a fixed bus voltage and with relaxed devices.
 """
 
 from collections.abc import Sequence
@@ -77,6 +78,27 @@ class DutyFinder:
                 outputs_kw += [self._raise_bounds(each, self._find_output(formulation, each)) for each in group]
         return outputs_kw
 
+    def find_highest_outputs(self, intervals: Sequence[tuple[Formulation, FeederConditions]]) -> list[FloatArray]:
+        """Return each DER's highest kW per interval: its own bound, unless it is a battery that cannot export that.
+
+        The other DERs take precedence, since a battery that displaces them adds nothing.
+        """
+        outputs_kw = []
+        for formulation, conditions in intervals:
+            self._update_network(formulation, conditions)
+            lowest_kw, highest_kw = conditions.der_p_min_kw, conditions.der_p_max_kw
+            exceeded = self._find_exceeded_kinds(formulation, conditions, highest_kw)
+            if exceeded is None or exceeded[1:].any():
+                self._iterate = None
+                output_kw = self._minimize_cost(formulation, conditions, np.where(self._is_battery, -1.0, -2.0))
+                if output_kw is not None:
+                    range_kw = highest_kw - lowest_kw
+                    is_lowered = self._is_battery & (highest_kw - output_kw > _INACTIVE_FRACTION * range_kw)
+                    bound_kw = np.clip((output_kw - _MARGIN_FRACTION * range_kw).clip(0), lowest_kw, highest_kw)
+                    highest_kw = np.where(is_lowered, bound_kw, highest_kw)
+            outputs_kw.append(highest_kw)
+        return outputs_kw
+
     def _is_free_of_duties(self, formulation: Formulation, conditions: FeederConditions) -> bool:
         self._update_network(formulation, conditions)
         return self._admits_full_charging(formulation, conditions)
@@ -110,7 +132,15 @@ class DutyFinder:
 
     def _admits_full_charging(self, formulation: Formulation, conditions: FeederConditions) -> bool:
         """Return whether no lower voltage limit and no current limit is exceeded, with the other DERs at full power."""
-        p_mw = np.where(self._is_battery, conditions.der_p_min_kw, conditions.der_p_max_kw) / 1e3
+        p_kw = np.where(self._is_battery, conditions.der_p_min_kw, conditions.der_p_max_kw)
+        exceeded = self._find_exceeded_kinds(formulation, conditions, p_kw)
+        return exceeded is not None and not exceeded[::2].any()
+
+    def _find_exceeded_kinds(
+        self, formulation: Formulation, conditions: FeederConditions, p_kw: FloatArray
+    ) -> BoolArray | None:
+        """Return whether the power flow exceeds (lowest voltages, highest voltages, currents), or None without one."""
+        p_mw = p_kw / 1e3
         ratios = [each.values[each.present] for each in list_device_ranges(formulation, conditions)]
         control = np.concatenate([np.column_stack([p_mw, 0 * p_mw]).ravel(), [0.0], ratios])
         lowest_pu, highest_pu = compute_voltage_bounds(conditions)
@@ -119,14 +149,20 @@ class DutyFinder:
             formulation, conditions, self._voltage, StandaloneState(control, self._currents, bounds, None)
         )
         if flow is None:
-            return False
+            return None
         self._currents = flow.currents
-        return not flow.values.find_exceeded_kinds(bounds, 0.0)[::2].any()
+        return flow.values.find_exceeded_kinds(bounds, 0.0)
 
     def _minimize_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
+        return self._minimize_cost(formulation, conditions, self._is_battery.astype(np.float64))
+
+    def _minimize_cost(
+        self, formulation: Formulation, conditions: FeederConditions, cost_factor: FloatArray
+    ) -> FloatArray | None:
+        """Return each DER's kW at an offer of ``cost_factor`` times the duty's price, or None if the solve fails."""
         conditions = replace(
             conditions,
-            der_cost_per_mwh=np.where(self._is_battery, DUTY_PRICE_PER_MWH, 0.0),
+            der_cost_per_mwh=DUTY_PRICE_PER_MWH * cost_factor,
             der_cost_per_mw2h=np.zeros(len(self._is_battery)),
             der_secondary_costs=None,
             der_discharge_premium_per_mwh=None,

@@ -48,7 +48,7 @@ def list_restrictions(horizon: Horizon, reserve_mw: FloatArray, stored_mwh: Floa
 def cover_shortfalls(horizon: Horizon, reserve_mw: FloatArray, first_mw: FloatArray) -> list[Horizon]:
     """Return the horizon in which the batteries add to ``reserve_mw`` what its zones lack, if they lack any.
 
-    ``first_mw`` has the awards of the first run, which are the most that they add up to. Both are [interval, generator].
+    ``first_mw`` has the awards of the first run, which limit theirs. Both are [interval, generator].
     """
     if not (rule := _build_rule(horizon)):
         return []

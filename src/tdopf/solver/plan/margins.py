@@ -14,9 +14,9 @@ _TOLERANCE_MW = 0.01
 _RAMP_FRACTION, _LARGEST_RAMP_FRACTION = 1e-3, 0.02
 _ENERGY_FRACTION, _LARGEST_ENERGY_FRACTION = 5e-4, 5e-3
 _DRAW_FRACTION = 0.02  # Of a change of a reduced feeder's net load, by which its draw changes further.
-# Of a change of a battery's output, which also moves the voltage and so the loads. Between these, it is this part of
-# the fraction by which the feeder's calibrated draw differs from its nominal load.
-_STORAGE_FRACTION_RANGE, _STORAGE_FRACTION_PER_LOSS = (0.01, 0.08), 0.5
+# Of a change of a battery's output, which also moves the voltage and so the loads. Within this range, it is the
+# fraction by which the feeder's calibrated draw differs from its nominal load.
+_STORAGE_FRACTION_RANGE = (0.01, 0.08)
 
 
 def compute_ramp_margin(horizon: Horizon, reach_mw: FloatArray) -> FloatArray:
@@ -40,7 +40,7 @@ def narrow_battery_ranges(horizon: Horizon, range_mw: FloatArray, loss_fraction:
     """
     if not (horizon.has_margins and horizon.calibration):
         return range_mw
-    fraction = np.append((_STORAGE_FRACTION_PER_LOSS * loss_fraction).clip(*_STORAGE_FRACTION_RANGE), 0.0)
+    fraction = np.append(loss_fraction.clip(*_STORAGE_FRACTION_RANGE), 0.0)
     margin_mw = fraction[horizon.batteries.feeder_index] * np.nan_to_num(
         range_mw - horizon.calibration.battery_p_mw.clip(*range_mw)
     )
