@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import httpx
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
@@ -184,13 +185,66 @@ def test_rows_that_fail_the_case_are_excluded_and_the_others_stay(client, grid, 
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a published tap position outlasts the widened limit")
-def test_rows_of_one_interval_do_not_fail_the_next(client, tmp_path):
-    read_switching_grid(tmp_path / "switching")
-    grid, forecast = client.add_grid(tmp_path / "switching").grid.name, b"element,voltage_min_pu\nbus.2,1.0\n"
-    rows = b"feeder,element,setting,hold,voltage_max_pu\nf,transformer.reg,1.1,true,\nf,limits,,,1.2\n"
-    client.contribute_rows(grid, rows, format_interval(1))
-    assert [run_forecast(client, grid, index, forecast).reason for index in range(3)] == [None] * 3
+REGION_TABLE = b"element,voltage_min_pu\nbus.2,1.0\n"
+
+
+@pytest.fixture
+def switching_grid(client, tmp_path):
+    read_switching_grid(tmp_path / "switching", "New Load.z bus1=d kv=12.47 kw=2000 kvar=0 model=2")
+    yield (grid := client.add_grid(tmp_path / "switching").grid.name)
+    client.delete_grid(grid)
+
+
+def get_tap(client, grid, case_id="latest"):
+    return client.get_feeder_setpoints(grid, "f", case_id).devices[0].setting
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        b"feeder,element,setting,hold,voltage_max_pu\nf,transformer.reg,1.1,true,\nf,limits,,,1.2\n",
+        b"feeder,element,setting,in_service\nf,transformer.reg,1.1,\nf,feeder,,false\n",
+    ],
+    ids=["wider limits", "out of service"],
+)
+@pytest.mark.parametrize("index", [0, 1])
+def test_rows_of_one_interval_do_not_fail_the_next(client, switching_grid, rows, index):
+    client.contribute_rows(switching_grid, rows, format_interval(index))
+    assert [run_forecast(client, switching_grid, each, REGION_TABLE).reason for each in range(3)] == [None] * 3
+    (entry,) = client.list_contributions(switching_grid, format_interval(index)).contributions
+    assert entry.status == "excluded" and "move limits" in entry.reason
+
+
+def test_tap_uses_wider_limits_only_as_far_as_it_can_return(client, switching_grid, tmp_path):
+    """A lower voltage reduces the load, so the tap would follow the wider limit to its lowest position."""
+    table = b"element,voltage_min_pu,voltage_max_pu\nbus.2,1.0,1.01\n"
+    taps = []
+    for index in range(9):
+        if 3 <= index < 8:
+            client.contribute_rows(
+                switching_grid, b"feeder,element,voltage_min_pu\nf,limits,0.8\n", format_interval(index)
+            )
+        result = publish_forecast(client, switching_grid, index, table)
+        assert (result.case.contribution_count, result.summary.warnings) == (3 <= index < 8, ())
+        taps.append(get_tap(client, switching_grid))
+    assert taps[7] < taps[2] - 0.01 and max(abs(np.diff(taps))) < 4.01 * 0.00625
+    result = client.get_result(switching_grid, format_interval(7))
+    replay = wait_for_result(client, client.replay_case(switching_grid, format_interval(7)))
+    assert get_tap(client, switching_grid, replay.case.case_id) == taps[7]
+    result.download_files(tmp_path / "result")
+    (tmp_path / "table").write_bytes(client.read_forecast(switching_grid, format_interval(7)))
+    run_tdopf("verify", tmp_path / "switching", tmp_path / "result", "--forecast", tmp_path / "table")
+
+
+@pytest.mark.parametrize("voltage_max_pu", ["", "1.2"])
+def test_stated_position_from_which_the_limits_are_in_reach_is_merged(client, switching_grid, voltage_max_pu):
+    publish_forecast(client, switching_grid, 0, REGION_TABLE)
+    setting = get_tap(client, switching_grid) - 3 * 0.00625
+    rows = "feeder,element,setting,voltage_max_pu,voltage_min_pu\n"
+    rows += f"f,transformer.reg,{setting},,\nf,limits,,{voltage_max_pu},0.95\n"
+    client.contribute_rows(switching_grid, rows.encode(), format_interval(1))
+    assert publish_forecast(client, switching_grid, 1, REGION_TABLE).case.contribution_count == 1
+    publish_forecast(client, switching_grid, 2, REGION_TABLE)
 
 
 def test_regions_own_errors_remain_its_own(client, grid, operators):
@@ -267,3 +321,17 @@ def test_commands_contribute_and_show_the_status(cluster, client, grid, tmp_path
     assert re.search("Contribution +merged", run_tdopf("feeder", grid, "radial", "--token", token, cluster=cluster))
     assert "1 merged, 0 excluded" in run_tdopf("status", grid, "latest", cluster=cluster)
     assert grid in run_tdopf("contributions", grid, "latest", cluster=cluster)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="contributed loads are not checked against the next interval"
+)
+def test_contributed_loads_do_not_fail_a_later_interval(client, switching_grid):
+    table = b"feeder,element,voltage_min_pu,voltage_max_pu\n,bus.2,1.0,1.001\nf,bus.d,0.99,1.0\n"
+    for index, scale in enumerate((1, 2, 3, 4, 5)):
+        client.contribute_rows(
+            switching_grid, f"feeder,element,q_mvar\nf,load.c,{1.5 * scale}\n".encode(), format_interval(index)
+        )
+        if run_forecast(client, switching_grid, index, table).contribution_count != 1:
+            pytest.fail("the rows are excluded")
+    assert run_forecast(client, switching_grid, 5, table).reason is None

@@ -36,7 +36,7 @@ class FeederOverrides:
     """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
 
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and the energies the
-    DERs; ``setting``, ``hold`` and the initial state's ``max_moves`` the devices.
+    DERs; ``setting``, ``hold`` and the initial state's ``max_moves`` and ``fallback_setting`` the devices.
     ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
     last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
     ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
@@ -284,6 +284,13 @@ def _override_conditions(
     setting = override_values(own.device_setting, columns.get("setting"))
     is_optimized = (own.device_setting_min < own.device_setting_max) & (override_values(0, columns.get("hold")) == 0)
     lowest, highest = compute_device_bounds(circuit, setting, is_optimized, settings, columns.get("max_moves", np.nan))
+    if "fallback_setting" in columns:
+        fallback = override_values(setting, columns["fallback_setting"])
+        near_lowest, near_highest = compute_device_bounds(circuit, fallback, is_optimized, settings)
+        near_lowest, near_highest = np.maximum(lowest, near_lowest), np.minimum(highest, near_highest)
+        is_limited = (lowest < highest) & (near_lowest <= near_highest)
+        lowest, highest = np.where(is_limited, near_lowest, lowest), np.where(is_limited, near_highest, highest)
+        setting = np.where(lowest < highest, setting, lowest)
     return replace(conditions, device_setting=setting, device_setting_min=lowest, device_setting_max=highest)
 
 

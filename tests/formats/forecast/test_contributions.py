@@ -106,3 +106,17 @@ def test_memory_limit_covers_the_columns_that_a_contribution_adds(grid):
     assert read_parquet_shape(table) == (98, 7)
     limits = [compute_memory_limit(len(table), index, row_count, 7) for row_count in (0, 98, 10**6, 10**7)]
     assert limits[0] + 98 * 7 * 8 < limits[1] < limits[2] == limits[3]
+
+
+def test_feeders_with_the_most_limit_rows_are_omitted_beyond_the_limit(grid, monkeypatch):
+    region = "offset_minutes,element,scale\n" + "".join(f"{k},bus.*,1\n" for k in range(10))
+    rows = split_rows(
+        grid,
+        "offset_minutes,feeder,element,rating_scale\n0,radial,line.a,1\n5,radial,line.a,2\n5,radial,line.b,2\n"
+        "0,regulators,line.a,1\n",
+    )
+    for limit, expected in ((25, ()), (24, ("radial",)), (9, ("regulators", "radial"))):
+        monkeypatch.setattr("tdopf.formats.forecast.contributions.MAX_LIMIT_ROW_COUNT", limit)
+        merged = merge_contributions(region.encode(), rows, index_grid(grid), "region")
+        assert (merged.oversized_feeders, merged.ignored_row_counts) == (expected, {})
+        assert set(pq.read_table(io.BytesIO(merged.table))["feeder"].to_pylist()).isdisjoint(expected)

@@ -52,6 +52,7 @@ class MergeRecord(Struct, frozen=True):
     suspended: tuple[str, ...] = ()
     has_readmitted: bool = False  # That happens once.
     ignored_row_counts: dict[str, int] = {}  # By feeder: its rows with an offset that the case lacks, if any.
+    device_feeders: tuple[str, ...] = ()  # See ``MergedRows``.
 
     def select_unconsidered(self, stored: Iterable[Contribution]) -> list[Contribution]:
         """Return those of ``stored`` that the case has not excluded, and whose rows it lacks."""

@@ -20,7 +20,7 @@ from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast.contributions import FeederRows, build_contributor_index
+from tdopf.formats.forecast.contributions import MAX_LIMIT_ROW_COUNT, FeederRows, build_contributor_index
 from tdopf.model.element_index import FeederIndex, GridIndex
 
 _FEEDER_MENTION = re.compile(r"\bfeeder ")
@@ -29,6 +29,10 @@ _MAX_NAME_LENGTH = 300
 _READ_TIMEOUT_SECONDS = 5.0
 _MAX_PREFETCHED_BYTES = 256 << 20
 _UNREADABLE_REASON = "the storage nodes did not return these rows in time"
+_OVERSIZED_REASON = (
+    f"the contributed rows for buses and branches exceed {MAX_LIMIT_ROW_COUNT} over all intervals, and this feeder has "
+    "among the most"
+)
 _IGNORED_REASON = "the forecast has no offset_minutes of these rows"
 
 
@@ -83,9 +87,10 @@ class ContributionTables:
         merged = (await self._parsers.parse_table(job)).merged
         assert merged
         counts = merged.ignored_row_counts
-        record = replace(record, ignored_row_counts=counts).exclude_feeders(
+        record = replace(record, ignored_row_counts=counts, device_feeders=merged.device_feeders).exclude_feeders(
             {each.feeder: _IGNORED_REASON for each in record.merged if counts.get(each.feeder) == each.row_count}
         )
+        record = record.exclude_feeders(dict.fromkeys(merged.oversized_feeders, _OVERSIZED_REASON))
         passed_keys = {
             each.feeder: merged.check_keys[each.feeder] if each.model_number == version.number else frozenset()
             for each in record.merged

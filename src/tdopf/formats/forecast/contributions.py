@@ -31,9 +31,14 @@ from tdopf.model.grid import GridHeader
 from tdopf.model.name_hashing import NOT_FOUND
 from tdopf.model.transmission import TransmissionNetwork
 
+# Of contributed rows for buses and branches, each counted in every interval that it applies to. They take seconds.
+MAX_LIMIT_ROW_COUNT = 500_000
+
 _THREAD_COUNT = 4
 _ROW_GROUP_ROW_COUNT = 1 << 17  # The reader decodes row groups in parallel.
 _CHUNK_ROW_COUNT = 1 << 14
+# These can leave a device at a position that the region's own limits do not permit.
+_DEVICE_COLUMNS = ("voltage_max_pu", "voltage_min_pu", "voltage_margin_pu", "setting", "ampacity_scale", "rating_scale")
 _CHECK_KEYS = b"check_keys"  # In the metadata of ``FeederRows.data``.
 _STAND_IN_CASE = """
 function mpc = stand_in
@@ -55,7 +60,9 @@ class FeederRows(Struct, frozen=True):
 class MergedRows(Struct, frozen=True):
     table: bytes
     ignored_row_counts: dict[str, int]  # By feeder: its rows with an offset that the region's table lacks, if any.
+    oversized_feeders: tuple[str, ...]  # The table lacks their rows, to stay within ``MAX_LIMIT_ROW_COUNT``.
     check_keys: dict[str, frozenset[bytes]]  # By feeder: the ``LimitChecks`` that its rows have passed by themselves.
+    device_feeders: tuple[str, ...]  # Those whose rows have one of ``_DEVICE_COLUMNS``, in that order.
 
 
 def build_contributor_index(header: GridHeader, feeders: dict[str, FeederIndex]) -> GridIndex:
@@ -152,8 +159,13 @@ def merge_contributions(data: bytes, contributions: Sequence[FeederRows], index:
         rows = resolve_rows(names, index)
         (region_offsets, region_cells), (own_offsets, own_cells) = conversions
     offsets = [0.0, *list_advisory_offsets(region_offsets[region_offsets > 0])]
-    positions = _find_positions(assign_keys(rows, index), offsets, region_offsets, own_offsets)
-    is_kept = np.isin(own_offsets, offsets)
+    keys, has_offset = assign_keys(rows, index), np.isin(own_offsets, offsets)
+    positions = _find_positions(keys, offsets, region_offsets, own_offsets)
+    owners = own["feeder"].combine_chunks().indices.to_numpy()
+    interval_counts = (len(offsets) - np.searchsorted(offsets, own_offsets)) * has_offset
+    is_limit_row = rows.target[count:] == NOT_FOUND
+    oversized = _select_oversized(owners[is_limit_row], keys[count:][is_limit_row], interval_counts[is_limit_row])
+    is_kept = has_offset & ~np.isin(owners, oversized)
     appended = np.flatnonzero(is_kept & (positions == NOT_FOUND))
     positions[appended] = count + np.arange(len(appended))
 
@@ -172,9 +184,26 @@ def merge_contributions(data: bytes, contributions: Sequence[FeederRows], index:
         merged = merged.append_column(OFFSET_COLUMN, pa.array(np.append(region_offsets, own_offsets[appended])))
     for name, values in region_cells.items():
         merged = merged.append_column(name, _build_column(name, values, positions, changed_cells[name], len(merged)))
-    ignored = pc.value_counts(own["feeder"].filter(~is_kept).cast(pa.string())).to_pylist()
+    ignored = pc.value_counts(own["feeder"].filter(~has_offset).cast(pa.string())).to_pylist()
     table = _encode_table(merged, [text.removeprefix(f"{source}: ") for text in parsed.warnings])
-    return MergedRows(table, {each["values"]: each["counts"] for each in ignored}, check_keys)
+    device_feeders = dict.fromkeys(
+        feeder
+        for name in _DEVICE_COLUMNS
+        if _has_values(own, name)
+        for feeder in own["feeder"].filter(own[name].is_valid().to_numpy() & (own_offsets == 0)).unique().to_pylist()
+    )
+    ignored_counts = {each["values"]: each["counts"] for each in ignored}
+    oversized_feeders = tuple(contributions[owner].feeder for owner in oversized)
+    return MergedRows(table, ignored_counts, oversized_feeders, check_keys, tuple(device_feeders))
+
+
+def _select_oversized(owners: IntegerArray, keys: IntegerArray, interval_counts: IntegerArray) -> IntegerArray:
+    """Return the owners with the most limit rows, as far as they exceed ``MAX_LIMIT_ROW_COUNT`` together."""
+    order = np.argsort(-interval_counts, kind="stable")
+    first_rows = order[np.unique(keys[order], return_index=True)[1]]  # A later row only replaces the first of its key.
+    totals = np.bincount(owners[first_rows], interval_counts[first_rows])
+    ascending = np.argsort(totals, kind="stable")
+    return ascending[totals[ascending].cumsum() > MAX_LIMIT_ROW_COUNT]
 
 
 def _build_column(

@@ -8,8 +8,10 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
+import pyarrow as pa
 from msgspec import msgpack
 
 from tdopf.formats.forecast.names import ResolvedRows, describe_row
@@ -50,19 +52,25 @@ def extract_limit_rows(
     candidates = candidates[~is_indexed & (owner != NOT_FOUND) & (owner != feeder_count)]
     by_owner: dict[int, dict[str, LimitRow]] = defaultdict(dict)
     messages, extracted = [], []
-    for row, text in zip(candidates.tolist(), rows.names["element"].take(candidates).to_pylist(), strict=True):
-        element = (text or "").strip().lower()
-        if element.partition(".")[0] not in _CLASS_NAMES:
+    values = np.column_stack(
+        [
+            cells[candidates, names.index(name)] if name in names else np.full(len(candidates), np.nan)
+            for name in (*_COLUMN_NAMES, "setting")
+        ]
+    )
+    texts = rows.names["element"].take(candidates).cast(pa.string()).to_pylist()
+    encoded = values.view(f"V{values.itemsize * values.shape[1]}").ravel().tolist()
+    for row, owner, text, data in zip(
+        candidates.tolist(), rows.owner[candidates].tolist(), texts, encoded, strict=True
+    ):
+        if (parsed := _parse_row(text, data, owner > feeder_count)) is None:
             continue
-        values = {name: float(cells[row, columns[name]]) if name in columns else np.nan for name in _COLUMN_NAMES}
-        limit_row, own_rows = LimitRow(rows.get_source_row(row), element, **values), by_owner[int(rows.owner[row])]
-        reasons = list(_check_row(limit_row, is_wildcard=rows.owner[row] > feeder_count))
-        setting = cells[row, names.index("setting")] if "setting" in names else np.nan
-        if (limit_row.in_service == 0 and setting > 0) or (limit_row.in_service == 1 and setting == 0):
-            reasons.append(f"in_service contradicts the setting {setting:g}")
-        if own_rows.setdefault(element, limit_row) is not limit_row and not rows.is_duplicate(row):
-            reasons.append(f"duplicate of data row {own_rows[element].row_index + 1}")
-        messages += [f"{rows.describe_row(row)}: {reason}" for reason in reasons]
+        (fields, reasons), own_rows = parsed, by_owner[owner]
+        limit_row = LimitRow._make((rows.get_source_row(row), *fields))
+        if own_rows.setdefault(limit_row.element, limit_row) is not limit_row and not rows.is_duplicate(row):
+            reasons += (f"duplicate of data row {own_rows[limit_row.element].row_index + 1}",)
+        if reasons:
+            messages += [f"{rows.describe_row(row)}: {reason}" for reason in reasons]
         extracted.append(row)
     problems.add_where(np.ones(len(messages), bool), messages.__getitem__)
 
@@ -75,6 +83,19 @@ def extract_limit_rows(
         for feeder in (range(feeder_count) if shared else list(by_owner))
     }
     return replace(rows, extracted_rows=empty_rows), limit_rows
+
+
+@lru_cache(maxsize=1 << 16)  # Each advisory interval repeats the rows that it inherits.
+def _parse_row(text: str | None, data: bytes, is_wildcard: bool) -> tuple[tuple[object, ...], tuple[str, ...]] | None:
+    """Return a ``LimitRow`` without its index, and its problems. ``data`` has its values and then the ``setting``."""
+    element, (*values, setting) = (text or "").strip().lower(), np.frombuffer(data).tolist()
+    if element.partition(".")[0] not in _CLASS_NAMES:
+        return None
+    row = LimitRow(0, element, *values)
+    reasons = tuple(_check_row(row, is_wildcard=is_wildcard))
+    if (row.in_service == 0 and setting > 0) or (row.in_service == 1 and setting == 0):
+        reasons += (f"in_service contradicts the setting {setting:g}",)
+    return row[1:], reasons
 
 
 def _check_row(row: LimitRow, *, is_wildcard: bool) -> Iterator[str]:

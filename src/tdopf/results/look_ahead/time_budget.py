@@ -7,6 +7,7 @@ import asyncio
 from dataclasses import dataclass
 from math import inf
 
+_RETURN_CHECK_FRACTION = 0.1
 _SPARE_FRACTION = 0.25
 _SWITCH_FRACTION = 0.5
 _COMMIT_FRACTION = 0.05
@@ -25,6 +26,11 @@ class TimeBudget:
     @property
     def is_limited(self) -> bool:
         return self.seconds < inf
+
+    @property
+    def return_check_end_time(self) -> float:
+        """Until then contributed limits and positions are checked against the next interval."""
+        return self.start_time + _RETURN_CHECK_FRACTION * self.seconds
 
     @property
     def spare_end_time(self) -> float:

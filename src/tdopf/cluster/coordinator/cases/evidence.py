@@ -17,6 +17,7 @@ _DOMINANT_SHARE = 0.75  # Of all iterations, in which one feeder has the largest
 _SIGNIFICANT_RESIDUAL = 1e-3  # and at least this one. Otherwise the stall is the master's.
 # A feeder that another bus voltage would relieve is a cause with this relative excess, or this part of the largest.
 _SIGNIFICANT_EXCESS, _SIGNIFICANT_EXCESS_RATIO = 0.05, 0.1
+_DISTANT_POSITION_REASON = "from the stated setting, the region's own limits cannot be reached within the move limits"
 
 
 class Causes(NamedTuple):
@@ -24,6 +25,13 @@ class Causes(NamedTuple):
 
     certain: frozenset[str] = frozenset()  # Each fails by itself.
     probable: frozenset[str] = frozenset()  # Another feeder or the network may share the blame.
+    reason: str | None = None  # For their operators, in place of the general one.
+
+
+class DistantPositionError(SolveError):
+    def __init__(self, message: str, feeder_names: frozenset[str]) -> None:
+        super().__init__(message)
+        self.feeder_names = feeder_names
 
 
 class FeederEvidence:
@@ -54,6 +62,8 @@ class FeederEvidence:
         )
 
     def find_causes(self, error: Exception) -> Causes:
+        if isinstance(error, DistantPositionError):
+            return Causes(certain=error.feeder_names, reason=_DISTANT_POSITION_REASON)
         if isinstance(error, InfeasibleError):
             return _find_infeasible_feeders({name: limits for name, limits in error.violations.items() if name})
         if isinstance(error, VerificationError):

@@ -15,6 +15,7 @@ from tdopf.cluster.catalog.errors import (
 )
 from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
+from tdopf.cluster.coordinator.cases.device_return import limit_device_positions
 from tdopf.cluster.coordinator.cases.evidence import FeederEvidence
 from tdopf.cluster.coordinator.cases.exclusion import wait_for_obstruction
 from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS, ClusterExecutor
@@ -151,6 +152,9 @@ class CaseRunner:
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
         stored_state = (initial_state.table, state_ref) if initial_state and state_ref else None
         self._evidence = FeederEvidence(model.header.feeder_names)
+        forecast, initial_state = await limit_device_positions(
+            self._services.blobs, self._inputs, case, loaded.forecast, initial_state, budget
+        )
         executor = ClusterExecutor(
             self._services,
             self._owner,
@@ -168,9 +172,7 @@ class CaseRunner:
 
         async def solve_and_commit() -> None:
             nonlocal is_published
-            outcome = await execute_case(
-                executor, model.index, loaded.forecast, initial_state, identity, previous, budget
-            )
+            outcome = await execute_case(executor, model.index, forecast, initial_state, identity, previous, budget)
             await self._commit_result(executor, outcome)
             is_published = True
 
