@@ -284,6 +284,25 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A resumed host that reached no other supervisor served a stale result as fresh](bugs/resumed-host-without-supervisors.md)
 - [A storage node behind a slow link never caught up](bugs/slow-link-stops-repair.md)
 - [The web page cut off tables, and showed overloaded cases as healthy](bugs/web-page-hides-shortages.md)
+- [`batch submit` exited at a full queue beside a cut-off gateway](bugs/batch-submit-aborts-beside-cut-off-gateway.md)
+- [A token without `read` learned the cause of a failure](bugs/contribute-token-reads-failure.md)
+- [An operator's wider limits left a tap from which no later interval was feasible](bugs/contributed-limits-strand-a-tap.md)
+- [A contribution removed the table's warnings from the result](bugs/contribution-drops-table-warnings.md)
+- [A contribution hid the region's invalid cell](bugs/contribution-hides-invalid-region-row.md)
+- [Entity tags repeated for another result](bugs/etags-repeat.md)
+- [Three exports ignored a correction](bugs/export-inputs-ignore-correction.md)
+- [A feeder token could not export its script](bugs/feeder-token-cannot-export-script.md)
+- [Late rows were pending for a fractional forecast time](bugs/fractional-time-late-rows-pending.md)
+- [Dropped rows were not reported](bugs/ignored-rows-reported-as-merged.md)
+- [An operator's limit rows made the forecast miss its deadline](bugs/limit-rows-stall-submission.md)
+- [One operator's columns excluded all contributions](bugs/many-columns-exclude-all-operators.md)
+- [A problem of feeder `elm 2` excluded the rows of `elm`](bugs/name-prefix-excludes-other-operator.md)
+- [One token's voltage profiles delayed all others](bugs/operator-views-delay-other-tokens.md)
+- [A refused contribution was stored for its first 1,000 feeders](bugs/refused-contribution-is-partly-stored.md)
+- [A repeated contribution got 412 or 409, or was called late](bugs/repeated-contribution-misreported.md)
+- [Rows of a rotated token were still merged](bugs/rows-of-rotated-token-merged.md)
+- [A repeated correction omitted late rows](bugs/second-correction-omits-late-rows.md)
+- [The client lost the staleness of a `Case`, and of an export through a link](bugs/staleness-lost-in-client.md)
 
 ## Bugs found in 7f6e97a7
 

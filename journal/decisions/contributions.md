@@ -54,7 +54,7 @@ so that the submission fetches none. That change's own gain was not measured.
 
 ## Device positions that earlier rows have left
 
-This is open. Rows state a tap of 1.1 together with a wider voltage limit. The next interval has neither, the tap cannot return within `max_tap_moves`, and so that interval and all later ones are `infeasible`.
+Rows state a tap of 1.1 together with a wider voltage limit. The next interval has neither, the tap cannot return within `max_tap_moves`, and so that interval and all later ones are `infeasible`.
 Wider limits alone let a tap drift there over several intervals.
 
 | Option | Outcome |
@@ -67,4 +67,37 @@ Wider limits alone let a tap drift there over several intervals.
 | Let contributions only narrow limits | Not built. It prevents the whole kind, but an operator could no longer state a real rating or voltage band |
 
 Once the position is published, every result of the next interval exceeds either the voltage limit or the move limit, and nothing may be exceeded unless the grid permits it.
-So the guarantee covers only the interval that the rows are for. `[emergency_limits]` publish the later ones as degraded while the tap returns.
+So such a position must not be published.
+
+| Option | Outcome |
+|---|---|
+| Check the result, and solve again without the rows | Not built. An operator with wider limits would lose its rows, true outages included, in every other interval, each time for a second solve |
+| Hold a device whose position the region's limits do not permit | Not built. It also blocks the move towards them, which the case may need |
+| Lower `max_moves` by the distance to a permitted position | Not built, for the same reason |
+| **Before the solve, find a permitted position, and bound the device's distance from it** | Built. The wider limits stay usable, and only a stated position that is too far is excluded |
+
+The leader solves the feeder alone under the region's rows, first with its devices held, which ends the check in the usual case. The bus has its last voltage, because the network
+may be unable to give it every one within its limits. Those limits apply only if nothing is feasible at that voltage, or if the operator has only stated a position, since the case itself then shows a voltage.
+The position is a column of the initial state, so that replays and `tdopf verify` have the same bounds. It is not part of the state that the case's record fixes at its start, so an exclusion drops it.
+
+On two generated grids (seeds 8101 and 8102, six feeders of 1,000-2,500 nodes, all with a band of 0.8-1.2 pu for nine intervals), the check took 0.36-0.68 s on three shared cores, about 80 ms for each feeder.
+On the second, a tap followed the wider limits from 1.006 to 0.925 and stopped there, and the next intervals without the rows were published.
+
+**Still open.** Contributed loads and switch states can move a tap as far (`test_contributed_loads_do_not_fail_a_later_interval`). Checking every contributor on the leader would take three minutes at full scale,
+so it needs the workers. It would also bound a device by the region's forecast where the operator's is probably the true one. The check also ends after a tenth of the deadline, or about 110 such feeders at 90 s.
+Excluding the unchecked ones would drop true ratings in every interval, so the result warns instead. `[emergency_limits]` publish the later intervals as degraded while the tap returns.
+
+## Checks of limit rows
+
+A check of a switch state needs the feeder's circuit and a no-load solution, about 9 ms. Each check now has a key, a digest of all that it depends on besides the feeder. Equal keys in several intervals are
+one check, and a contribution's rows carry the keys that they passed. The merged table repeats only checks with new keys, which arise beside the region's rows for the same feeder.
+A cache alone would not do: another gateway has validated the contribution, and an operator can send a new state for each of 96 offsets.
+
+A timeout on the whole merge was not built, because a slow storage node would then exclude valid rows. Only the remaining checks have one.
+
+Parsing inherited limit rows took 12-16 µs for each row and interval, and takes 8 µs with a cache of parsed rows (600 feeders, two rows each, 96 offsets). Since that is still linear in the intervals,
+their total is bounded at 500,000. Sharing the rows between intervals would remove that limit, but changes the encoding of a forecast.
+
+## One transaction for each table
+
+A commit marker would allow any number of feeders, but every reader, also one of the earlier release, would have to resolve it. One transaction holds 4,000 feeders, and a larger table is refused.
