@@ -313,6 +313,7 @@ def test_reactive_reserve_is_held_unless_its_use_is_cheap(monkeypatch, price, is
     assert result.solution.security_rows.has_reactive_reserve
     assert (abs(result.solution.generator_q_mvar - 11).max() < 0.6 * 21 + 1e-4) == is_held
     monkeypatch.undo()
-    for is_kept in (True, False):
-        result = solve_secured(network, policy, result.warm_start)[0]
+    assert not solve_secured(network, policy, result.warm_start)[0].solution.security_rows.has_reactive_reserve
+    for is_kept in (True, False):  # Only a large network carries it.
+        result = solve_secured(network, policy, result.warm_start, options=INEXACT)[0]
         assert result.solution.security_rows.has_reactive_reserve == is_kept

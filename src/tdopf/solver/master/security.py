@@ -3,6 +3,7 @@
 See docs/reference/security.md.
 """
 
+import math
 from copy import copy
 from dataclasses import replace
 from functools import partial
@@ -38,8 +39,8 @@ from tdopf.solver.master.security_screening import (
     price_rows,
     screen_iterate,
 )
-from tdopf.solver.master.security_search import Descent, continue_descent
-from tdopf.solver.master.security_warm_start import CarriedRows, attach_rows
+from tdopf.solver.master.security_search import LAST_DESCENT, Descent, continue_descent
+from tdopf.solver.master.security_warm_start import CarriedRows, ReserveState, attach_rows
 from tdopf.solver.master.shortage import restart_run
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission.constraints.outages import (
@@ -165,7 +166,12 @@ class SecurityPasses:
         saved, outcome = iterate.save_solution(), Outcome.CONVERGED
         try:
             _continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
-            run_options = replace(run.options, iteration_limit=options.pricing_iteration_limit, restoration_limit=0)
+            run_options = replace(
+                run.options,
+                iteration_limit=options.pricing_iteration_limit,
+                restoration_limit=0,
+                primal_tolerance=options.pricing_primal_tolerance,
+            )
             follow_central_path(iterate, run_options, run.observe)
             self._priced_iterate = copy(iterate)
         except ConvergenceError:
@@ -199,7 +205,8 @@ class SecurityPasses:
         """Leave ``iterate`` at the best solution, and return its screening."""
         options = self._options
         best: tuple[CoupledIterate, ScreenedIterate] | None = None
-        descent = Descent() if has_only_exact_rows(iterate) and options.final_pass_limit else None
+        first_descent = Descent() if measure_work(iterate, 1) <= options.repeated_descent_size else LAST_DESCENT
+        descent = first_descent if has_only_exact_rows(iterate) and options.final_pass_limit else None
         is_searching = bool(descent) and measure_work(iterate) <= options.gap_work
         pass_limit = options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
         for pass_count in count():
@@ -266,10 +273,15 @@ class SecurityPasses:
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, *, is_converged: bool) -> bool:
         options, assessment = self._options, screening.assessment
         if self._was_accurate is None:
+            if has_only_exact_rows(iterate):  # A small solve does not rely on another forecast's collapses.
+                self._reserve = ReserveState()
             is_cheap = assessment.gap <= compute_tolerated_gap(iterate, options.trusted_iteration_count)
             self._was_accurate = is_cheap and assessment.unpriced_excess <= options.trusted_excess
         if self._task.policy.reactive_reserve_fraction:
-            self._reserve = self._reserve.record_screening(screening.collapse_count, options.reserve_solve_count)
+            # A margin is cheaper than the reserve, so an outage counts only once it has none.
+            is_first = math.isinf(self._reserve.tolerated_collapses)
+            collapse_count = screening.collapse_count - (0 if is_first else screening.attempt_count)
+            self._reserve = self._reserve.record_screening(collapse_count, options.reserve_solve_count)
         if self._reserve.is_needed != _has_reserve(iterate):
             return True
         unpriced_tolerance, iteration_count = options.final_tolerance, iterate.path.effective_iteration_count
@@ -302,7 +314,8 @@ class SecurityPasses:
             return np.ones(len(pairs.outage), np.bool_)
         pairs = pairs._replace(error=pairs.error * (pairs.is_exact | (self._correction_count > 0)))
         price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
-        count_limit = options.exact_work_limit // problem.bus_count
+        work_limit = options.final_exact_work_limit if self.last_screening else options.exact_work_limit
+        count_limit = work_limit // problem.bus_count
         return choose_exact_pairs(pairs, price, compute_tolerated_gap(iterate), count_limit, options)
 
     def _rank_solution(self, iterate: CoupledIterate, screening: ScreenedIterate) -> tuple[float, bool, int, float]:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.screening import ScreeningFindings, ScreeningQuery, create_empty_findings
 from tdopf.model.security_task import SecurityTask
@@ -42,7 +42,7 @@ class MarginState(NamedTuple):
     rows: OutageRows
     margin: FloatArray  # Per unit.
     price: FloatArray  # Of the multipliers, in $/h per unit.
-    is_binding: np.ndarray
+    is_binding: BoolArray
     shortfall_cost: float  # $/h
 
 
@@ -79,14 +79,10 @@ def advance_restoration(
     query = ScreeningQuery(outages, margin_fraction=options.required_fraction)
     findings = task.screen_outages(point, query, may_be_final=False) if len(outages) else create_empty_findings()
     fitted, old = fit_margin_rows(master, findings, options.required_margin_pu), state.rows
-    keys, old_keys = (compute_pair_keys(each.outage, each.monitor) for each in (fitted, old))
-    is_replaced, margin = np.isin(old_keys, keys), findings.margins.margin
-    measured = np.append(margin, np.inf)[
-        np.where(np.isin(old.outage, fitted.outage), np.searchsorted(fitted.outage, old.outage), -1)
-    ]
-    # An earlier row for another bus guards against another cause of the collapse, unless the screening refutes it.
-    is_too_low = state.is_binding & (state.margin < measured) if options.drops_conservative_rows else state.margin < 0
-    is_refuted = is_too_low & ~np.isin(old.outage, unsolved) & ~is_replaced
+    is_replaced = np.isin(*(compute_pair_keys(each.outage, each.monitor) for each in (old, fitted)))
+    margin = findings.margins.margin
+    measured = np.where(old.outage[:, None] == fitted.outage, margin, np.inf).min(axis=1, initial=np.inf)
+    is_refuted = find_refuted_rows(state, measured, unsolved, options) & ~is_replaced
     is_dropped = is_refuted | np.isin(old.outage, restoration.abandoned)
     rows = OutageRows.concatenate_rows([fitted, old.select_rows(~(is_replaced | is_dropped))]) if len(old) else fitted
     rank = np.tril(rows.outage[:, None] == rows.outage, -1).sum(axis=1)
@@ -98,6 +94,19 @@ def advance_restoration(
     is_unfinished = np.isin(fitted.outage, unsolved).any() or (state.is_binding & is_dropped).any()
     largest_error_pu = float((-margin).max(initial=0.0))
     return RestorationStep(restoration, bool(is_unfinished), float(state.price[is_replaced] @ error), largest_error_pu)
+
+
+def find_refuted_rows(
+    state: MarginState, measured: FloatArray, unsolved: IntegerArray, options: RestorationOptions
+) -> BoolArray:
+    """A row for another bus guards against another cause of the collapse, unless its margin is too low to be true.
+
+    ``measured`` is the margin of each row's outage, and infinite without one.
+    """
+    is_below = state.margin < measured
+    if_solved = state.is_binding & is_below if options.drops_conservative_rows else state.margin < 0
+    if_unsolved = is_below & (state.margin < 0) & np.isfinite(measured)
+    return np.where(np.isin(state.rows.outage, unsolved), if_unsolved, if_solved)
 
 
 def abandon_outages(

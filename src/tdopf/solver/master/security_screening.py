@@ -40,6 +40,7 @@ class ScreenedIterate(NamedTuple):
     collapse_count: int  # Of the outages without a power flow.
     restoration: Restoration = Restoration()  # For the next pass.
     is_restoring: bool = False  # See ``RestorationStep.is_unfinished``.
+    attempt_count: int = 0  # Of the outages without a power flow that have rows in ``restoration``.
 
 
 def screen_iterate(
@@ -75,7 +76,10 @@ def screen_iterate(
         gap=np.inf if step.is_unfinished else assessment.gap + step.gap,
         largest_error_pu=max(assessment.largest_error_pu, step.largest_error_pu),
     )
-    return ScreenedIterate(point, state, pairs, assessment, len(unsolved), step.restoration, step.is_unfinished)
+    attempt_count = int(np.isin(unsolved, step.restoration.rows.outage).sum())
+    return ScreenedIterate(
+        point, state, pairs, assessment, len(unsolved), step.restoration, step.is_unfinished, attempt_count
+    )
 
 
 def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:
@@ -151,7 +155,11 @@ def estimate_price_error(iterate: CoupledIterate, screening: ScreenedIterate) ->
 
 def describe_pass(iterate: CoupledIterate, screening: ScreenedIterate, is_settled: bool) -> PassResult:
     options, state, cost = iterate.options.security, screening.state, compute_true_cost(iterate, screening)
-    is_binding, tolerated_gap = state.price_share > BINDING_SHARE, options.descent_gap * max(abs(cost), 1.0)
+    relative_gap = options.descent_gap * max(measure_work(iterate, 1) / options.descent_size, 1.0) ** 2
+    is_binding, tolerated_gap = (
+        state.price_share > BINDING_SHARE,
+        min(relative_gap, options.relative_gap) * max(abs(cost), 1.0),
+    )
     is_settled &= screening.assessment.gap + iterate.point.damping_cost <= tolerated_gap
     is_settled &= measure_damping_force(iterate) <= options.largest_damping_force
     output = (iterate.master.generation * [1.0, 1.0, 0.0]).ravel()

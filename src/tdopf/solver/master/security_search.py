@@ -40,6 +40,9 @@ class Descent(NamedTuple):
         return self.beginning != Beginning.INEXACT_ROWS or self.pass_count >= options.inexact_pass_count
 
 
+LAST_DESCENT = Descent(earlier_cost=-np.inf, has_tried_inexact_rows=True)  # No other follows it.
+
+
 class PassResult(NamedTuple):
     cost: float  # With the true penalties.
     output: FloatArray

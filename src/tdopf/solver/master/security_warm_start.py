@@ -79,6 +79,8 @@ def detach_rows(
         return warm_start, CarriedRows()
     rows = _select_applicable_rows(problem, task, OutageRows.decode_rows(stored[_HEADER_LENGTH:end]))
     reserve = ReserveState(float(stored[2]), int(stored[3]) if task.policy.reactive_reserve_fraction else 0)
+    if reserve.is_needed and problem.bus_count <= problem.options.security.exact_bus_limit:
+        reserve = ReserveState()  # A small solve has the time to find out whether it needs one.
     return warm_start, CarriedRows(rows, reserve.begin_next_solve(), bool(stored[4]))
 
 
