@@ -166,13 +166,8 @@ class SecurityPasses:
         saved, outcome = iterate.save_solution(), Outcome.CONVERGED
         try:
             _continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
-            run_options = replace(
-                run.options,
-                iteration_limit=options.pricing_iteration_limit,
-                restoration_limit=0,
-                primal_tolerance=options.pricing_primal_tolerance,
-            )
-            follow_central_path(iterate, run_options, run.observe)
+            run_options = replace(run.options, iteration_limit=options.pricing_iteration_limit, restoration_limit=0)
+            follow_central_path(iterate, run_options, run.observe, is_interrupted=_has_settled_prices)
             self._priced_iterate = copy(iterate)
         except ConvergenceError:
             outcome = Outcome.FAILED
@@ -390,6 +385,16 @@ def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrie
     iterate.master = master
     iterate.recenter(barrier)
     iterate.screen_limits()
+
+
+def _has_settled_prices(iterate: CoupledIterate) -> bool:
+    """Along flat directions, a run can take many further steps that change no price."""
+    options, residuals = iterate.options, iterate.residuals
+    return (
+        iterate.barrier <= options.security.pricing_barrier_ratio * iterate.compute_final_barrier()
+        and residuals.largest_primal <= options.security.pricing_primal_tolerance
+        and residuals.dual <= options.dual_tolerance * iterate.weights.cost
+    )
 
 
 def _has_unpriced_excess(screening: ScreenedIterate) -> bool:

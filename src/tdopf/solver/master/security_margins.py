@@ -79,7 +79,7 @@ def advance_restoration(
     query = ScreeningQuery(outages, margin_fraction=options.required_fraction)
     findings = task.screen_outages(point, query, may_be_final=False) if len(outages) else create_empty_findings()
     fitted, old = fit_margin_rows(master, findings, options.required_margin_pu), state.rows
-    is_replaced = np.isin(*(compute_pair_keys(each.outage, each.monitor) for each in (old, fitted)))
+    is_replaced = np.isin(compute_pair_keys(old.outage, old.monitor), compute_pair_keys(fitted.outage, fitted.monitor))
     margin = findings.margins.margin
     measured = np.where(old.outage[:, None] == fitted.outage, margin, np.inf).min(axis=1, initial=np.inf)
     is_refuted = find_refuted_rows(state, measured, unsolved, options) & ~is_replaced
