@@ -92,6 +92,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [One deadline and one incumbent](decisions/one-deadline.md)
 - [A plan that the dispatch can follow](decisions/followable-plan.md)
 - [Switching by a forecast equals importing the model in that state](decisions/switched-circuits.md)
+- [A feeder that no shedding can help](decisions/local-trouble.md)
 
 ### Models and files
 
@@ -303,6 +304,10 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Rows of a rotated token were still merged](bugs/rows-of-rotated-token-merged.md)
 - [A repeated correction omitted late rows](bugs/second-correction-omits-late-rows.md)
 - [The client lost the staleness of a `Case`, and of an export through a link](bugs/staleness-lost-in-client.md)
+- [An emergency rating was exceeded although the feeder could meet it](bugs/avoidable-emergency-overload.md)
+- [A feeder in voltage collapse failed the grid, even with `[shortage]`](bugs/collapsed-feeder-fails-grid-with-shortage.md)
+- [One feeder's overvoltage failed the grid, even with `[shortage]`](bugs/forced-overvoltage-fails-grid.md)
+- [A shortage did not converge if the offers were near zero](bugs/shortage-with-cheap-offers.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -10,6 +10,7 @@ from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, InfeasibleError, Operation
 from tdopf.solver.master import diagnosis, run
 from tdopf.solver.master.certificate import Certificate
+from tdopf.solver.master.coupled import ObjectiveWeights
 from tdopf.solver.master.recovery import scale_dual_tolerances
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, AdvanceParameters, Reply
@@ -177,8 +178,14 @@ def test_feeder_with_priced_limits_is_never_the_cause_of_infeasibility(grid, mon
         solver.begin_case(feeder.conditions, None, EmergencyLimits(0.8, 1.2, 1.5))
     fail_attempts(monkeypatch, failure_count=1)
     certificate = Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0)
-    monkeypatch.setattr(diagnosis, "minimize_violations", lambda *_, **__: certificate)
+
+    def report_violations(iterate, *_, **__):
+        iterate.start(1.0, None, ObjectiveWeights())
+        return certificate
+
+    monkeypatch.setattr(diagnosis, "minimize_violations", report_violations)
 
     path = pool.solve_grid(has_priced_limits=True).statistics.solve_path
 
-    assert [entry.rsplit(":", 1)[0] for entry in path] == ["cold:failed", "diagnosis:infeasible", "tightened:converged"]
+    expected = ["cold:failed", "diagnosis:infeasible", "feeder_test:infeasible", "tightened:converged"]
+    assert [entry.rsplit(":", 1)[0] for entry in path] == expected

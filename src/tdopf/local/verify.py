@@ -25,10 +25,11 @@ from tdopf.formats.result.files import INITIAL_STATE_FILE, VIOLATIONS_FILE, read
 from tdopf.local.forked_map import map_in_forks
 from tdopf.local.screening import LocalScreeningPool
 from tdopf.model.element_index import index_grid
+from tdopf.model.feeder_outage import de_energise_feeder, is_de_energised
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
-from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, RESULT_TABLES, SHEDDING, Origin
+from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, NODES, RESULT_TABLES, SHEDDING, Origin
 from tdopf.results.feeder_case import add_parked_rows, prepare_feeder
 from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits
@@ -87,6 +88,8 @@ def verify_result(
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
         recorder = ExcessRecorder(emergency_limits) if emergency_limits else None
         shed_fraction = shed_fractions.get(feeder.name, 0.0)
+        if is_de_energised(conditions, shed_fraction, tables[NODES.name]["vm_pu"]):
+            conditions = de_energise_feeder(conditions)
         check, limits = verify_feeder(
             feeder,
             conditions,

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.model.circuit import Circuit, VoltageLimits
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.minimal import build_minimal_feeder
@@ -21,6 +22,16 @@ def build_open_feeder() -> Feeder:
         circuit=replace(circuit, loads=impedance_loads, voltage_limits=no_limits),
         conditions=replace(feeder.conditions, load_kw=np.zeros(1), load_kvar=np.zeros(1)),
     )
+
+
+def de_energise_feeder(conditions: FeederConditions) -> FeederConditions:
+    """Return the conditions of a feeder that is switched off because it has no operating point. Its load is shed."""
+    return replace(conditions, in_service=False, is_islanded=True)
+
+
+def is_de_energised(conditions: FeederConditions, shed_fraction: float, voltage_pu: ComplexArray | FloatArray) -> bool:
+    """Return whether a result has switched off a feeder that ``conditions`` have in service."""
+    return conditions.in_service and shed_fraction == 1 and not voltage_pu.any()
 
 
 def create_outage_solution(circuit: Circuit, conditions: FeederConditions) -> FeederSolution:

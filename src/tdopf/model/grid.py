@@ -40,7 +40,9 @@ class FeederConditions:
     voltage_margin_pu: float = 0.0  # By how much every voltage must stay inside its limits.
     rating_scale: FloatArray | None = None  # Per rating index of model.ratings; it multiplies ampacity_scale.
     in_service: bool = True
-    is_islanded: bool = False  # It is out of service because its bus has no supply, so all its load is shed.
+    is_islanded: bool = (
+        False  # It is out of service because it has no supply or no operating point, so all its load is shed.
+    )
     # The secondary costs, which only a case's conditions have.
     der_secondary_costs: ControlCosts | None = None
     device_operation_cost: float = 0.0  # $/h per tap or capacitor step.

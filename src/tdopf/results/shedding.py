@@ -3,7 +3,7 @@
 See docs/reference/shortages.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -16,13 +16,14 @@ from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import Generators, TransmissionNetwork, find_bus_indices
 from tdopf.model.unit_ranges import narrow_ranges_to_units
 from tdopf.results.price_components import compute_branch_prices, label_ac_islands
-from tdopf.verification.feeder import FeederTotals
+from tdopf.verification.feeder import FeederCheck, FeederTotals
 from tdopf.verification.transmission import evaluate_cost_curves
 
 # A price from this fraction of the lost-load price on explains shedding, since the shed load's losses are saved too.
 _SCARCITY_FRACTION = 0.8
 _MIN_HEADROOM_MW = 1e-2
 _OFFER_STEP_MW = 1e-3
+_LISTED_FEEDER_COUNT = 8
 
 
 def build_shedding(
@@ -50,6 +51,21 @@ def build_shedding(
         price = header.settings.shortage.lost_load_price_per_mwh
         causes = _find_causes(network, solution, limits, rows, price, generators_without_ramps)
     return select_rows(rows | {"cause": encode_names(causes)}, np.argsort(-rows["p_mw"], kind="stable"))
+
+
+def describe_de_energised_feeders(
+    header: GridHeader, network: TransmissionNetwork, checks: Sequence[FeederCheck]
+) -> Iterator[str]:
+    is_supplied = network.buses.in_service[find_bus_indices(network.buses, header.feeder_bus_numbers)].tolist()
+    names = [
+        check.feeder
+        for check, has_supply in zip(checks, is_supplied, strict=True)
+        if has_supply and check.totals and check.totals.shed_fraction and not check.totals.in_service
+    ]
+    if names:
+        remainder = f" and {len(names) - _LISTED_FEEDER_COUNT} more" * (len(names) > _LISTED_FEEDER_COUNT)
+        listed = ", ".join(names[:_LISTED_FEEDER_COUNT]) + remainder
+        yield f"feeders that cannot meet their limits with any part of their load are de-energised: {listed}"
 
 
 def _find_causes(

@@ -45,6 +45,8 @@ class FeederTotals:
     # It exceeds an emergency limit, although it would meet them all when idle at a bus voltage of 1 pu.
     has_avoidable_emergency: bool = False
     added_undervoltage_pu: float = 0.0  # See ``IdleComparison``.
+    is_due_to_bus_voltage: bool = False  # At ``bus_voltage_pu``, it does not clearly meet them even without load.
+    in_service: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +101,10 @@ def verify_feeder(
         idle = IdleComparison()
         if recorder and recorder.largest_emergency_excesses and not findings.violations:
             idle = compare_with_idle_feeder(feeder, conditions, solution, recorder, pattern)
+        is_due_to_bus_voltage = False
+        if recorder and idle.meets_limits:
+            unloaded = (feeder, conditions.shed_load(1.0), solution, recorder, pattern, bus_voltage_pu)
+            is_due_to_bus_voltage = not compare_with_idle_feeder(*unloaded).meets_limits
         der_mw = solution.der_p_kw / 1e3
         der_cost = der_mw @ (conditions.der_cost_per_mwh + conditions.der_cost_per_mw2h * der_mw)
         if (premium := conditions.der_discharge_premium_per_mwh) is not None:
@@ -114,6 +120,7 @@ def verify_feeder(
             max_limit_violation_pu=findings.max_limit_violation_pu,
             has_avoidable_emergency=idle.meets_limits,
             added_undervoltage_pu=idle.added_undervoltage_pu,
+            is_due_to_bus_voltage=is_due_to_bus_voltage,
         )
     if totals and shed_fraction:
         shed_kw, shed_kvar = (
@@ -150,6 +157,7 @@ def _check_outage(
         device_operation_cost=0.0,
         max_voltage_error_pu=0.0,
         max_limit_violation_pu=0.0,
+        in_service=False,
     )
 
 

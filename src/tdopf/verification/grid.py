@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.grid import GridHeader
 from tdopf.model.result import (
     Columns,
@@ -156,6 +156,9 @@ def verify_grid(
     max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
     findings.violations += transmission.violations
     admits_nominal = (network.buses.voltage_min_pu[feeder_bus] <= 1) & (network.buses.voltage_max_pu[feeder_bus] >= 1)
+    if header.settings.shortage and any(total.is_due_to_bus_voltage for total in totals):
+        is_confined = ~_find_buses_that_reach_nominal(network, solution.voltage_pu)[feeder_bus]
+        admits_nominal &= ~(is_confined & [total.is_due_to_bus_voltage for total in totals])
     feeder_violations += [
         Violation(check.feeder, "limits", "emergency_limit", None, detail=_AVOIDABLE_EMERGENCY)
         for check, total, is_admitted in zip(feeder_checks, totals, admits_nominal.tolist(), strict=True)
@@ -214,6 +217,14 @@ def sum_secondary_costs(
     generator_cost = compute_control_cost(network.secondary_costs, solution.generator_p_mw, solution.generator_q_mvar)
     der_cost = sum(total.der_secondary_cost for total in totals)
     return generator_cost + der_cost, float(sum(total.device_operation_cost for total in totals))
+
+
+def _find_buses_that_reach_nominal(network: TransmissionNetwork, voltage_pu: FloatArray) -> BoolArray:
+    """Return whether each bus would have 1 pu after a common shift of all voltages that the buses' limits permit."""
+    buses = network.buses
+    lowest = (buses.voltage_min_pu - voltage_pu)[buses.in_service].max()
+    highest = (buses.voltage_max_pu - voltage_pu)[buses.in_service].min()
+    return (lowest <= 1 - voltage_pu) & (1 - voltage_pu <= highest)
 
 
 def _check_boundaries(

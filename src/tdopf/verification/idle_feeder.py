@@ -30,8 +30,9 @@ def compare_with_idle_feeder(
     start: FeederSolution,
     published: ExcessRecorder,
     pattern: SparsePattern | None,
+    bus_voltage_pu: float = 1.0,
 ) -> IdleComparison:
-    """Compare a result with the power flow at a bus voltage of 1 pu, the least DER outputs and no device move."""
+    """Compare a result with the power flow at ``bus_voltage_pu``, the least DER outputs and no device move."""
     solution = FeederSolution(
         start.voltage_pu,
         der_p_kw=np.clip(0.0, conditions.der_p_min_kw, conditions.der_p_max_kw),
@@ -40,7 +41,7 @@ def compare_with_idle_feeder(
     )
     circuit, loads = feeder.circuit, (conditions.load_kw, conditions.load_kvar)
     for _ in range(_STEP_LIMIT):
-        flow = solve_power_flow(circuit, *loads, solution, feeder.source_ratio, pattern)
+        flow = solve_power_flow(circuit, *loads, solution, bus_voltage_pu * feeder.source_ratio, pattern)
         solution = replace(solution, voltage_pu=solution.voltage_pu + flow.correction_pu)
         if flow.voltage_error_pu.max() < _TOLERANCE_PU:
             break

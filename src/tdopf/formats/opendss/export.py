@@ -28,6 +28,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, expand_coun
 from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Loads, Nodes
 from tdopf.model.circuit_parts import list_bus_names
 from tdopf.model.conditions import get_device_names, get_device_settings
+from tdopf.model.feeder_outage import is_de_energised
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.ders import compute_der_port_kva
@@ -59,7 +60,7 @@ def _format_script(
     feeder: Feeder, conditions: FeederConditions, solution: FeederSolution, bus_voltage_pu: float
 ) -> str:
     circuit = feeder.circuit
-    if not conditions.in_service:
+    if not conditions.in_service or is_de_energised(conditions, solution.shed_fraction, solution.voltage_pu):
         names = [name.decode() for name in (*circuit.loads.name.tolist(), *circuit.ders.name.tolist())]
         lines = [
             f"! Feeder {feeder.name} is out of service. Run this script after the feeder's model.",

@@ -37,8 +37,14 @@ _TOLERANCE = 1e-5  # A limit that a standalone solve holds is met this accuratel
 _CLEAR_EXCESS = 0.01  # In pu of a voltage, or as a part of a current limit.
 # As an undervoltage deepens, currents peak where loads become impedances. A lower bound traps a run beyond that peak.
 _UNDERVOLTAGE_CURRENT_FACTOR = 1.25
+_REMOVABLE_EXCESS = 0.25  # In those units. Normal limits cannot be the cause of a larger excess.
+_LOWEST_USABLE_VOLTAGE_PU = 0.5  # Below it, loads have their nominal impedance, and the engine may find no solution.
 _SMALLEST_PENALIZED_MVA = 50.0  # In a diagnosis, a smaller feeder's violations have the slope of this size.
 _LOWEST_BUS_VOLTAGE_PU = 0.75  # A bus's own minimum may be 0.
+
+
+def _has_controls(formulation: Formulation) -> bool:
+    return bool(formulation.compiled.devices or len(formulation.circuit.ders.name))
 
 
 class Allowance(NamedTuple):
@@ -59,8 +65,10 @@ class EmergencyBounds:
         limits: EmergencyLimits,
         bus_limits_pu: tuple[float, float],
         warm_start: FloatArray | None = None,
+        *,
+        may_shed: bool = False,
     ) -> None:
-        self.warm_start = warm_start
+        self.warm_start, self._may_shed = warm_start, may_shed
         self._formulation, self._conditions, self._limits = formulation, conditions, limits
         self.bus_limits_pu, self._voltages = bus_limits_pu, compute_ordinary_voltages(*bus_limits_pu)
         self._states: dict[float, StandaloneState | None] = {}  # By bus voltage.
@@ -92,7 +100,41 @@ class EmergencyBounds:
                 return idle
             state = state or minimize_excesses(*inputs, self._limits, voltage, idle, self._meets_limits)
         self._states[voltage] = state
-        return state or idle
+        return self._release_normal_limits(state) if state else idle
+
+    def _release_normal_limits(self, state: StandaloneState) -> StandaloneState:
+        """Return a state that meets more kinds of emergency limit by exceeding normal limits, or else ``state``."""
+        kinds = state.values.find_exceeded_kinds(self._stated, _TOLERANCE)
+        is_near = kinds & ~state.values.find_exceeded_kinds(self._stated, _REMOVABLE_EXCESS)
+        if not (is_near.any() and _has_controls(self._formulation)):
+            return state
+        inputs, other = (self._formulation, self._conditions, self._limits, self._voltages.nominal), None
+        if state.iterate is not None:
+            other = continue_minimum(*inputs, state.iterate, self._meets_limits, prices_normal_limits=False)
+        if not (other := other or minimize_excesses(*inputs, state, self._meets_limits, prices_normal_limits=False)):
+            return state
+        remaining = other.values.find_exceeded_kinds(self._stated, _TOLERANCE)
+        is_better = (kinds > remaining).any() and (kinds >= remaining).all()
+        return other._replace(iterate=state.iterate) if is_better else state
+
+    @cached_property
+    def _unloaded(self) -> "EmergencyBounds | None":
+        """The bounds of the feeder without its load, if it must shed some to have a usable power flow."""
+        if not (self._may_shed and (self._conditions.load_kw > 0).any()):
+            return None
+        state = self._nominal_state
+        if state and self._meets_limits(state):
+            return None
+        has_power_flow = state and self._ordinary_values
+        if state and has_power_flow and state.values.voltage_min.min(initial=1.0) >= _LOWEST_USABLE_VOLTAGE_PU:
+            return None
+        unloaded = EmergencyBounds(self._formulation, self._conditions.shed_load(1.0), self._limits, self.bus_limits_pu)
+        return None if has_power_flow and unloaded.exceeded_kinds[0] else unloaded
+
+    @property
+    def is_collapsed(self) -> bool:
+        """Whether it sheds load to meet every emergency limit that it meets without load."""
+        return self._unloaded is not None
 
     def _meets_limits(self, state: StandaloneState) -> bool:
         return not state.values.find_exceeded_kinds(self._stated, _TOLERANCE).any()
@@ -100,6 +142,8 @@ class EmergencyBounds:
     @cached_property
     def exceeded_kinds(self) -> BoolArray:
         """Whether the feeder exceeds a lower voltage, an upper voltage and a current limit by itself."""
+        if self._unloaded:
+            return self._unloaded.exceeded_kinds
         state = self._nominal_state
         return state.values.find_exceeded_kinds(self._stated, _TOLERANCE) if state else np.ones(3, np.bool_)
 
@@ -149,6 +193,8 @@ class EmergencyBounds:
         return self._admit_values(LimitValues(low - shortfall, high + rise, loading))
 
     def compute_bounds(self, allowance: Allowance) -> LimitValues:
+        if self._unloaded:
+            return self._unloaded.compute_bounds(allowance)
         if not self.exceeded_kinds.any():
             return self._stated
         if not self._ordinary_values:
@@ -225,7 +271,7 @@ class EmergencyBounds:
         """Return the rounded bus voltage if controls could reduce the largest excess of one of ``kinds``, else 0."""
         values, bus_voltage = measure_limit_values(formulation, subproblem), float(subproblem.scalars["voltage"])
         voltage = ALLOWANCE_MARGIN_PU * round(bus_voltage / ALLOWANCE_MARGIN_PU)
-        if not self._ordinary_values:
+        if self._unloaded or not self._ordinary_values:
             return 0.0
 
         def is_avoidable(least: LimitValues) -> bool:

@@ -1,5 +1,6 @@
 """Whether and at which price a feeder may shed its own load in a run; see kernels/shedding.py."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +11,13 @@ from tdopf.solver.feeder.excess_pricing import ExcessPricing
 from tdopf.solver.feeder.kernels.excesses import KIND_COUNT, LOWER_VOLTAGE
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.kernels.shedding import LARGEST_DRAW_GAIN
+from tdopf.solver.feeder.limited_phasors import measure_limit_values
+from tdopf.solver.feeder.model.collapse import COLLAPSE_VOLTAGE_PU, RAISED_COLLAPSE_VOLTAGE_PU
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import NO_SHEDDING, ShortageStatus
+
+_SERVED_FRACTIONS = 0.5 ** np.arange(1, 17)  # Those that a cold start tries.
 
 
 class ShortageTerms(NamedTuple):
@@ -27,6 +34,8 @@ def permit_shedding(
     policy: ShortagePolicy,
     terms: ShortageTerms,
     price_scale: float,
+    *,
+    must_shed: bool = False,
 ) -> Problem:
     """Return ``problem`` with the load at its price, or at no cost in the diagnosis of a shortage.
 
@@ -42,7 +51,7 @@ def permit_shedding(
     load_mw, has_priced_emergency = float(conditions.load_kw.clip(0).sum()) / 1e3, len(groups) > KIND_COUNT
     if has_priced_emergency and (terms.shortage_status or terms.supply_voltage == NO_SHEDDING):
         groups["smallest_band"][KIND_COUNT:] = groups["largest_discount"][LOWER_VOLTAGE] ** 2
-    if not load_mw or has_priced_emergency or terms.supply_voltage == NO_SHEDDING:
+    if not load_mw or (not must_shed and (has_priced_emergency or terms.supply_voltage == NO_SHEDDING)):
         return problem
     control = problem.controls[2 * len(conditions.der_p_min_kw)]
     control["weight"], control["linear_cost"] = load_mw, price_scale * policy.lost_load_price_per_mwh * load_mw
@@ -51,3 +60,31 @@ def permit_shedding(
     control["upper"], options = not price_scale, problem.options.copy()
     options["shedding_barrier"], options["justified_draw_gain"] = np.inf, LARGEST_DRAW_GAIN
     return problem._replace(options=options)
+
+
+def is_sheddable(subproblem: Subproblem) -> bool:
+    control = subproblem.problem.controls[subproblem.shed_index]
+    return bool(control["linear_cost"] or control["upper"])
+
+
+def has_operating_point(formulation: Formulation, subproblem: Subproblem) -> bool:
+    """Return whether the cold start of ``subproblem`` has found a power flow above the voltages of a collapse."""
+    return _measure_lowest_voltage(formulation, subproblem) > COLLAPSE_VOLTAGE_PU
+
+
+def start_with_shed_load(formulation: Formulation, subproblem: Subproblem, start_cold: Callable[..., None]) -> None:
+    """Halve the served load until the power flow is far from a collapse, or its lowest voltage stops rising."""
+    previous = 0.0
+    for served in _SERVED_FRACTIONS.tolist():
+        start_cold(shed_fraction=1 - served)
+        voltage = _measure_lowest_voltage(formulation, subproblem)
+        if voltage > RAISED_COLLAPSE_VOLTAGE_PU or 0 < voltage < 1.01 * previous:
+            return
+        previous = voltage
+
+
+def _measure_lowest_voltage(formulation: Formulation, subproblem: Subproblem) -> float:
+    """Return 0 if the cold start's power flow has not converged."""
+    if not subproblem.scalars["primal_residual"] < subproblem.options.monitored_distance_pu:
+        return 0.0
+    return float(measure_limit_values(formulation, subproblem).voltage_min.min(initial=1.0))

@@ -29,6 +29,7 @@ _PRICE_SCALE = 0.01
 _TOLERANCE_PU = 1e-4  # Of the residuals and the bus voltage; far within the margins of emergency_bounds.py.
 _POWER_FLOW_STEP_LIMIT, _ROUND_LIMIT, _CONTINUATION_ROUND_LIMIT = 28, 40, 8
 _NEGLIGIBLE_EXCESS_FRACTION = 0.03
+_NEGLIGIBLE_PRICE_FACTOR = 1e-4
 _FIXED_VOLTAGE_COMPLIANCE = 1e-15
 
 
@@ -73,12 +74,14 @@ def minimize_excesses(
     voltage: float,
     start: StandaloneState | None,
     is_sufficient: Callable[[StandaloneState], bool] | None = None,
+    *,
+    prices_normal_limits: bool = True,
 ) -> StandaloneState | None:
     """Return the minimum of the cost of the excesses alone, with whole device positions; None if it is not found.
 
     The search starts at the currents of ``start``. It ends early with any such power flow that ``is_sufficient``.
     """
-    subproblem, options = _create_subproblem(formulation, conditions, limits), formulation.options
+    subproblem, options = _create_subproblem(formulation, conditions, limits, prices_normal_limits), formulation.options
     subproblem.start_cold(voltage, 0j, options.standalone_barrier, start.currents if start else 0.0)
     revise_pricing(subproblem.arrays, Revision.START.value)
     linearize_iterate(subproblem.arrays)
@@ -109,12 +112,14 @@ def continue_minimum(
     voltage: float,
     iterate: FloatArray,
     is_sufficient: Callable[[StandaloneState], bool] | None = None,
+    *,
+    prices_normal_limits: bool = True,
 ) -> StandaloneState | None:
     """Like ``minimize_excesses``, from the ``iterate`` of other conditions or another voltage, and at its positions.
 
     Return None unless the result ``is_sufficient``, or other positions promise to change no emergency excess.
     """
-    subproblem = _create_subproblem(formulation, conditions, limits)
+    subproblem = _create_subproblem(formulation, conditions, limits, prices_normal_limits)
     if not subproblem.import_iterate(iterate):
         return None
     ranges, ratios = list_device_ranges(formulation, conditions), subproblem.control[subproblem.first_ratio :].tolist()
@@ -146,7 +151,9 @@ def _are_positions_stationary(subproblem: Subproblem, ranges: list[DeviceRange],
     return gain <= _NEGLIGIBLE_EXCESS_FRACTION * min(costs, default=0.0)
 
 
-def _create_subproblem(formulation: Formulation, conditions: FeederConditions, limits: EmergencyLimits) -> Subproblem:
+def _create_subproblem(
+    formulation: Formulation, conditions: FeederConditions, limits: EmergencyLimits, prices_normal_limits: bool
+) -> Subproblem:
     no_cost = np.zeros_like(conditions.der_cost_per_mwh)
     conditions = replace(
         conditions,
@@ -159,6 +166,8 @@ def _create_subproblem(formulation: Formulation, conditions: FeederConditions, l
     problem = formulation.build_problem(conditions, _PRICE_SCALE)
     # The duals are per MVA, and the damping limits how fast they can grow.
     pricing = build_standalone_pricing(formulation, problem, limits, _PRICE_SCALE * min(formulation.size_mva, 1.0))
+    if not prices_normal_limits:
+        pricing.groups["unit_cost"][:KIND_COUNT] *= _NEGLIGIBLE_PRICE_FACTOR
     return Subproblem(formulation, problem, _PRICE_SCALE, pricing, is_standalone=True)
 
 

@@ -48,6 +48,8 @@ class Verdict(NamedTuple):
     # Replaces ``error`` if the transmission network is feasible without the feeders' limits. None if they are equal.
     joint_error: SolveError | None = None
     has_conflicts: bool = False  # See ``Causes.conflicts``.
+    voltages: FloatArray = np.empty(0)  # Of the buses.
+    involves_feeders: bool = False  # Some violate their limits, or resist the voltages that the network needs.
 
 
 def search_certificate(
@@ -89,10 +91,12 @@ def diagnose_case(
     *,
     stage: str = "diagnosis",
     ignores_feeder_limits: bool = False,
+    is_superseded: Callable[[], bool] | None = None,
 ) -> Verdict | None:
     """Move ``iterate`` to a feasible point and return None, or return the verdict that names the causes.
 
     The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
+    If its verdict involves feeders, it is returned at once if it ``is_superseded``, which may restart the feeders.
     """
     find_certificate = partial(search_certificate, iterate, observe, ignores_feeder_limits=ignores_feeder_limits)
     if not (certificate := find_certificate(stage, dispatch)):
@@ -106,6 +110,8 @@ def diagnose_case(
         if not (certificate := find_certificate(stage, dispatch)):
             return None
     options, verdict = iterate.options, build_verdict(iterate, certificate)
+    if is_superseded and verdict.involves_feeders and is_superseded():
+        return verdict
     # A large surplus needs further losses of more than the 1 pu that loss_gain counts.
     is_in_transmission = certificate.master_penalty > certificate.feeder_penalties.sum()
     is_surplus = certificate.loss_gain > (0.0 if is_in_transmission else certificate.penalty)
@@ -190,7 +196,9 @@ def build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict:
         joint_error = candidate if str(candidate) != str(error) else None
     imbalances = iterate.point.softness.balance * iterate.master.y
     ignores_limits = iterate.weights.ignores_feeder_limits
-    return Verdict(error, certificate, dispatch, imbalances, ignores_limits, joint_error, bool(causes.conflicts))
+    verdict = Verdict(error, certificate, dispatch, imbalances, ignores_limits, joint_error, bool(causes.conflicts))
+    involves_feeders = bool(causes.violations or causes.resisting_limits or causes.omits_feeders)
+    return verdict._replace(voltages=iterate.master.voltage.copy(), involves_feeders=involves_feeders)
 
 
 def is_feasible(

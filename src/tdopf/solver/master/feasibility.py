@@ -46,7 +46,7 @@ def minimize_violations(
     barrier = barrier or options.cold_barrier
     threshold = compute_huber_threshold(barrier, options)
     softness, final_weight, refinement_count = threshold / PRICE_SCALE, 0.0, 0
-    feeder_softness = threshold / options.largest_limit_multiplier
+    feeder_softness = threshold / (iterate.feeder_penalty_factor * options.largest_limit_multiplier)
     weights = ObjectiveWeights(0.0, softness, feeder_softness, limit_softness_ratio, ignores_feeder_limits)
     iterate.start(barrier, None, weights, dispatch=dispatch)
     barriers: deque[float] = deque(maxlen=options.stall_limit)

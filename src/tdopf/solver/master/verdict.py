@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from itertools import compress
 
@@ -20,6 +21,12 @@ from tdopf.solver.master.diagnosis import (
     diagnose_collapse,
 )
 from tdopf.solver.master.failure import Failure
+from tdopf.solver.master.locality import (
+    exempt_infeasible_feeders,
+    exempt_violating_feeders,
+    find_feeder_verdict,
+    is_due_to_feeders,
+)
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.shortage import has_surplus_prices
 from tdopf.solver.master.supply_voltages import (
@@ -51,7 +58,8 @@ class Diagnosis:
         self.dispatch: FloatArray | None = None  # Near which the next cold run starts.
         self._iterate, self._observe, self._has_priced_limits = iterate, observe, has_priced_limits
         self._shortage = shortage
-        self._is_started = False
+        self._is_started = self._has_tested_feeders = False
+        self._feeder_error: SolveError | None = None  # That of a ``verdict`` which no shedding would remove.
         self._failing_names: list[str] = []  # The feeders with the largest residuals in the first run.
         self._first_dispatch: FloatArray | None = None
         self._relaxed_ders = ""  # See ``describe_relaxed_ders``.
@@ -67,13 +75,21 @@ class Diagnosis:
             self.feasible_point = None
             self._is_started, self._first_dispatch = True, self.dispatch
             self._failing_names = list(compress(iterate.attachment.feeder_names, failure.is_failing))
+            exemptions = iterate.exemptions
             self._execute_search(self._diagnose_failure)
+            if self._shortage and not self.feasible_point and iterate.exemptions is exemptions:
+                self._exempt_remaining_feeders()
+            if iterate.exemptions is not exemptions:  # The case has changed, so its next failure gets a new diagnosis.
+                self.verdict = self.dispatch = None
+                self._is_started = self._has_tested_feeders = False
             if self.feasible_point and (proposed != confirmed).any():
                 self._execute_search(partial(self._diagnose_with_bounds, self.feasible_point, proposed))
             self._supply_voltages = iterate.supply_voltages
 
     def build_error(self, last_error: ConvergenceError, *, has_devices: bool) -> SolveError:
         """Return the error of a solve in which no run has converged. No run may follow."""
+        if self._feeder_error:
+            return self._feeder_error
         if not self.verdict or self._iterate.problem.network.base_mva != STANDARD_BASE_MVA:
             self._execute_search(self._repeat_diagnosis)
         if not (self.verdict or self.feasible_point) and self._iterate.attachment.feeder_names:
@@ -95,16 +111,61 @@ class Diagnosis:
         with suppress(ConvergenceError):
             self._iterate.path.repeat_after_state_loss("diagnosis", search)
 
+    def _test_feeders(self) -> bool:
+        """Search once for feeders that no shedding can help. Return whether that has found a verdict or exemptions.
+
+        Without ``[shortage]``, only emergency limits need this search: in the others, they outweigh the network's.
+        """
+        own = self._iterate
+        if self._has_tested_feeders or not (
+            own.attachment.feeder_names and (self._shortage or self._has_priced_limits)
+        ):
+            return False
+        self._has_tested_feeders, iterate = True, _convert_to_standard_base(own, self._shortage or ShortagePolicy())
+        iterate.options = replace(iterate.options, needs_amounts=False)
+        if not self._shortage:
+            self._execute_search(partial(self._record_feeder_verdict, iterate))
+            return self._feeder_error is not None
+        self._execute_search(
+            partial(exempt_infeasible_feeders, iterate, self._observe, has_priced_limits=self._has_priced_limits)
+        )
+        if iterate.exemptions is own.exemptions:
+            return False
+        own.exemptions = iterate.exemptions
+        return True
+
+    def _exempt_remaining_feeders(self) -> None:
+        """``_test_feeders`` may have failed where the diagnosis has not, or the reverse."""
+        iterate, verdict = self._iterate, self.verdict
+        if verdict and is_due_to_feeders(iterate, verdict):
+            exempt_violating_feeders(iterate, verdict, has_priced_limits=self._has_priced_limits)
+        elif not verdict:
+            self._test_feeders()
+
+    def _record_feeder_verdict(self, iterate: CoupledIterate) -> None:
+        """A feeder meets its bounds at the nominal bus voltage, so a violation there is no evidence."""
+        if not (verdict := find_feeder_verdict(iterate, self._observe)):
+            return
+        if isinstance(verdict.error, InfeasibleError) and exempt_violating_feeders(
+            iterate, verdict, has_priced_limits=True
+        ):
+            self.verdict, self._feeder_error = verdict, verdict.error
+
     def _diagnose_failure(self) -> None:
         """After a surplus, first search without shedding, which can end at a minimum that sheds load needlessly."""
-        iterate = self._iterate
+        iterate, exemptions = self._iterate, self._iterate.exemptions
+        diagnose = partial(diagnose_case, iterate, self._observe, self.dispatch, is_superseded=self._test_feeders)
         if self._shortage and not iterate.full_problem.shortage:
             with suppress(ConvergenceError):
-                if not diagnose_case(iterate, self._observe, self.dispatch):
+                if not diagnose():
                     return self._record_feasible_point(iterate)
+            if iterate.exemptions is not exemptions:
+                return None
             iterate.permit_shortage(self._shortage)
-        if not (verdict := diagnose_case(iterate, self._observe, self.dispatch)):
+        if not (verdict := diagnose()):
             return self._record_feasible_point(iterate)
+        if self._feeder_error or iterate.exemptions is not exemptions:
+            return None
         self._record_verdict(iterate, verdict)
         # The deficit is certain. Its amount is that which deepens no excess.
         if (
@@ -190,5 +251,5 @@ def _convert_to_standard_base(own: CoupledIterate, shortage: ShortagePolicy | No
     bus_numbers = network.buses.number[own.attachment.bus_index].tolist()
     problem = MasterProblem(network, own.options).permit_shortage(shortage)
     iterate = CoupledIterate(problem, Attachment(network, own.attachment.feeder_names, bus_numbers), own.pool, own.path)
-    iterate.supply_voltages = own.supply_voltages
+    iterate.supply_voltages, iterate.exemptions = own.supply_voltages, own.exemptions
     return iterate
