@@ -10,4 +10,7 @@ MW.
 **Fix.** The capacity is part of a battery's identity. If equal batteries with different energies become fewer, the case fails by
 name until a forecast states the energy. The stored identities are unchanged, so that earlier results still match.
 
-**Test.** `test_capacity_identifies_a_battery_in_a_new_model` and the next test in `tests/local/test_transmission_batteries.py`.
+**A failed attempt.** At first the capacity was always part of the limits' digest. An independent test showed that a battery whose
+capacity fades then lost its match. It now separates only batteries that were added, removed or reordered.
+
+**Test.** `test_capacity_separates_equal_batteries_in_a_new_model` and the next test in `tests/local/test_transmission_batteries.py`.

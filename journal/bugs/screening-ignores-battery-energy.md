@@ -6,7 +6,7 @@
 
 **Cause.** Both read the forecast without its initial state and the energy limits, which only `create_case` applied.
 
-**Fix.** `formats/forecast/case_forecast.py` defines a case once, for the solve, `tdopf verify`, screening, derived tables and
+**Fix.** `results/case_forecast.py` defines a case once, for the solve, `tdopf verify`, screening, derived tables and
 exports.
 
 **Cost.** A gateway now resolves a result's initial state for its first export or derived table.

@@ -9,4 +9,7 @@
 **Fix.** `find_thousands_separator` uses the same evidence, and numbers with several groups. The delimiter alone is no evidence.
 Ratios and identifiers stay strict.
 
+**A failed attempt.** At first one cell could overrule the delimiter. An independent test appended `0.9` to a semicolon table, and its
+`1,250` became 1,250 MW. Such a table is refused again.
+
 **Test.** `test_grouped_integers_are_read_if_a_cell_shows_the_decimal_mark` in `tests/formats/forecast/test_number_forms.py`.

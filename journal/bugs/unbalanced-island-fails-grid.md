@@ -10,13 +10,18 @@ the no-load losses, and a pump that its ramp kept consuming.
 direction, and only in tables with an outage.
 
 **Fix.** `model/unbalanced_islands.py` has one rule, which `resolve_case_forecast` applies after every limit but a plan's. Bounds
-on active power decide first. An island of up to 300 buses then gets a search for a power flow, in which each load is a variable.
-Testing at zero load alone would have de-energised an island whose minimum generation needs its load. Advisory intervals use only
-the bounds.
+on active power decide first. An island of up to 300 buses is then solved by itself, with sheddable load, and only the verdict
+`infeasible` de-energises it. Testing at zero load alone would have de-energised an island whose minimum generation needs its
+load. Advisory intervals use only the bounds.
 
-**Open.** The transmission model does not know what a feeder can draw, so the search lets it draw any P of at least 0. An island
-whose surplus exceeds its feeders' load, or whose source is below their no-load losses, still fails the grid. The main network is
-not the largest island by buses: in two of the four reports, that was the dead one or a tie.
+**A failed attempt.** The first fix took the failure of a Levenberg-Marquardt search from a flat start as evidence. An independent
+test of that fix showed healthy islands blacked out: `case179_goc` with 34 GW, and two buses with a phase shift of 150 degrees.
+The seeded test had only one small topology.
+
+**Open.** The transmission model does not know what a feeder can draw or deliver, so the island's solve leaves both free. Bounding
+the draw at 0 de-energised an island that its feeder's generator could balance. An island that has a source, and whose feeders
+cannot absorb its surplus or cover its deficit without load, still fails the grid. The main network is not the largest island by
+buses: in two of the four reports, that was the dead one or a tie.
 
 **Test.** `tests/local/test_unbalanced_islands.py`. Its seeded test requires that every random island is published, and that the
 solver alone fails on each one that is de-energised.

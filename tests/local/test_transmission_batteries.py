@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -135,11 +134,11 @@ def test_battery_stops_at_its_floor_during_a_gap(tmp_path, stated_floor, expecte
     assert read_column(files, "batteries", "stored_kwh") == [expected_kwh]
 
 
-def solve_after_removal(directory, capacities_kwh, removed_row, rows=""):
-    """Solve with the batteries gen.3, which is full, and gen.4, which is empty; then remove one of them."""
+def solve_after_change(directory, capacities_kwh, changed_kwh, rows=""):
+    """Solve with the batteries gen.3, which is full, and gen.4, which is empty; then with other capacities."""
     battery, units = "2 0 0 99 -99 1 100 1 40 -40", "1 0 0 99 -99 1 100 1 100 0; 1 0 0 99 -99 1 100 1 100 0"
     state = None
-    for index, kept_kwh in enumerate([capacities_kwh, np.delete(capacities_kwh, removed_row)]):
+    for index, kept_kwh in enumerate([capacities_kwh, changed_kwh]):
         fields = f"mpc.gen = [{units}{f'; {battery}' * len(kept_kwh)}];"
         fields += f"mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 30 0{'; 2 0 0 2 0 0' * len(kept_kwh)}];"
         table = "".join(f"gen.{row},{kwh},{kwh / 2}\n" for row, kwh in enumerate(kept_kwh, 3))
@@ -152,15 +151,20 @@ def solve_after_removal(directory, capacities_kwh, removed_row, rows=""):
     return read_column(files, "batteries", "stored_kwh")
 
 
-@pytest.mark.parametrize(("removed_row", "expected_kwh"), [(0, 0), (1, 40000)])
-def test_capacity_identifies_a_battery_in_a_new_model(tmp_path, removed_row, expected_kwh):
-    assert solve_after_removal(tmp_path, [40000, 80000], removed_row) == approx([expected_kwh])
+@pytest.mark.parametrize(
+    ("changed_kwh", "expected_kwh"),
+    [([80000], [0]), ([45000], [40000]), ([80000, 45000], [0, 40000]), ([44000, 45000], [40000, 0])],
+)
+def test_capacity_separates_equal_batteries_in_a_new_model(tmp_path, changed_kwh, expected_kwh):
+    assert solve_after_change(tmp_path, [45000, 80000], changed_kwh) == approx(expected_kwh)
 
 
 def test_energy_of_one_of_two_equal_batteries_must_be_stated(tmp_path_factory):
     with pytest.raises(InputError, match=r"the stored energy of gen\.3 is unknown"):
-        solve_after_removal(tmp_path_factory.mktemp("grid"), [40000, 40000], 0)
-    assert solve_after_removal(tmp_path_factory.mktemp("grid"), [40000, 40000], 0, "element,stored_kwh\ngen.3,7") == [7]
+        solve_after_change(tmp_path_factory.mktemp("grid"), [40000, 40000], [40000])
+    assert solve_after_change(
+        tmp_path_factory.mktemp("grid"), [40000, 40000], [40000], "element,stored_kwh\ngen.3,7"
+    ) == [7]
 
 
 def test_battery_that_charges_from_empty_takes_a_share_of_an_outage(tmp_path):

@@ -159,7 +159,6 @@ def solve_locally(
     from tdopf.api.types import Summary
     from tdopf.cli.iteration_log import IterationLog
     from tdopf.filesystem.export_directory import write_export
-    from tdopf.formats.forecast.case_forecast import resolve_result_forecast
     from tdopf.formats.forecast.reader import read_forecast_with_digest
     from tdopf.formats.result.csv_output import write_csv_directory
     from tdopf.formats.result.files import DERIVED_FILES, INITIAL_STATE_FILE, SUMMARY_FILE, write_result_directory
@@ -170,6 +169,7 @@ def solve_locally(
     from tdopf.model.element_index import index_grid
     from tdopf.model.forecast import create_empty_forecast
     from tdopf.model.forecast_time import format_time, parse_time
+    from tdopf.results.case_forecast import resolve_result_forecast
     from tdopf.results.derived_files import derive_file
     from tdopf.solver.couplings import get_coupling_options
     from tdopf.solver.interface import Coupling, InfeasibleError, SolveError

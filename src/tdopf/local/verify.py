@@ -7,7 +7,6 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.formats.forecast.case_forecast import resolve_case_forecast
 from tdopf.formats.forecast.initial_state import resolve_initial_state
 from tdopf.formats.forecast.reader import read_forecast_with_digest
 from tdopf.formats.grid.model_blobs import compute_grid_digest
@@ -30,6 +29,7 @@ from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
 from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, NODES, RESULT_TABLES, SHEDDING, Origin
+from tdopf.results.case_forecast import resolve_case_forecast
 from tdopf.results.feeder_case import add_parked_rows, prepare_feeder
 from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits

@@ -1,7 +1,7 @@
 """Finds the generators of one model version in another, whose rows may have been inserted, removed or reordered."""
 
 import hashlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from operator import attrgetter
 from typing import NamedTuple
@@ -62,6 +62,30 @@ def list_branch_identities(header: GridHeader, rows: IntegerArray) -> list[Branc
 
 def _hash_values(*arrays: FloatArray) -> str:
     return hashlib.blake2b(b"".join(array.tobytes() for array in arrays), digest_size=_DIGEST_BYTES).hexdigest()
+
+
+def separate_by_capacity(
+    present: Sequence[GeneratorIdentity],
+    previous: Sequence[GeneratorIdentity],
+    present_kwh: FloatArray,
+    previous_kwh: FloatArray,
+) -> tuple[list[GeneratorIdentity], list[GeneratorIdentity]]:
+    """Add the capacity, NaN if there is none, to the limits of batteries that share a bus and their other limits.
+
+    That applies only where such batteries were added, removed or reordered, and not where a capacity has changed.
+    """
+    sides, capacities_kwh = (list(present), list(previous)), (present_kwh, previous_kwh)
+    groups = [
+        _group_indices(side, np.flatnonzero(~np.isnan(kwh)).tolist(), attrgetter("bus", "limits_digest"))
+        for side, kwh in zip(sides, capacities_kwh, strict=True)
+    ]
+    for key in groups[0].keys() & groups[1].keys():
+        new, old = (Counter(kwh[group[key]].tolist()) for kwh, group in zip(capacities_kwh, groups, strict=True))
+        if max(new.total(), old.total()) > 1 and (new <= old or old <= new):
+            for side, kwh, group in zip(sides, capacities_kwh, groups, strict=True):
+                for index in group[key]:
+                    side[index] = side[index]._replace(limits_digest=f"{side[index].limits_digest}/{kwh[index]}")
+    return sides
 
 
 def list_possible_origins(

@@ -1,4 +1,4 @@
-"""Whether some buses have a power flow within their limits."""
+"""Whether some buses without consumers have a power flow within their limits."""
 
 from collections.abc import Callable
 
@@ -10,7 +10,6 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.branch_ratings import get_current_limits
 from tdopf.model.capability import compute_capability_lines, compute_curve_slopes, interpolate_curve
 from tdopf.model.converter_limits import list_voltage_dependent_limits
-from tdopf.model.shortage import compute_sheddable_load
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.unit_ranges import list_unit_ranges
 
@@ -20,15 +19,12 @@ _DAMPING_RANGE = (1e-8, 1e3)
 _PROGRESS_MIN = 1e-6  # The relative decrease of the violations below which they are at a local minimum.
 
 
-def has_feasible_power_flow(
-    network: TransmissionNetwork, is_selected: BoolArray, feeder_bus_index: IntegerArray | None = None
-) -> bool:
-    """Return whether the buses ``is_selected``, which are whole AC islands, can meet every limit.
+def has_feasible_power_flow(network: TransmissionNetwork, is_selected: BoolArray) -> bool:
+    """Return whether the buses ``is_selected``, which are whole AC islands without feeders, can meet every limit.
 
-    With ``feeder_bus_index``, the loads can be shed, and each of those buses may draw any P >= 0 and any Q.
     Any other bus takes whatever a DC line delivers to it. The search is local, from a flat start.
     """
-    problem = _BalanceProblem(network, is_selected, feeder_bus_index)
+    problem = _BalanceProblem(network, is_selected)
     return _minimize_violations(problem.compute_violations, problem.start) <= _TOLERANCE_PU
 
 
@@ -54,13 +50,9 @@ def _minimize_violations(evaluate: Callable[[FloatArray], tuple[FloatArray, spar
 
 
 class _BalanceProblem:
-    """The variables, in pu, are the buses' V and angles, the generators' P and Q, the served fractions of the loads,
-    the feeders' P and Q, the DC flows and the converters' Q.
-    """
+    """The variables, in pu, are the buses' V and angles, the generators' P and Q, the DC flows and converters' Q."""
 
-    def __init__(
-        self, network: TransmissionNetwork, is_selected: BoolArray, feeder_bus_index: IntegerArray | None
-    ) -> None:
+    def __init__(self, network: TransmissionNetwork, is_selected: BoolArray) -> None:
         buses, generators, branches, base_mva = network.buses, network.generators, network.branches, network.base_mva
         units = np.flatnonzero(generators.in_service & is_selected[generators.bus_index])
         links = np.flatnonzero(branches.in_service & is_selected[branches.from_index])
@@ -73,12 +65,9 @@ class _BalanceProblem:
         own, mutual = _compute_end_admittances(network, links)
         self._end_admittance = _scale_rows(own, self._end_bus) + _scale_rows(mutual, sparse.vstack([far_bus, from_bus]))
         self._shunt_pu = (buses.shunt_mw - 1j * buses.shunt_mvar)[is_selected] / base_mva
-        sheddable_pu = compute_sheddable_load(buses) / base_mva * (feeder_bus_index is not None)
-        fixed_pu = (buses.load_mw + 1j * buses.load_mvar) / base_mva - sheddable_pu
-        self._load_pu = fixed_pu[is_selected] + dc_loss_mw / base_mva
-        load_limits, load_draw = _build_variable_loads(sheddable_pu, feeder_bus_index, is_selected, to_bus)
+        self._load_pu = ((buses.load_mw + 1j * buses.load_mvar)[is_selected] + dc_loss_mw) / base_mva
         unit_bus, no_injection = to_bus[:, generators.bus_index[units]], sparse.csr_array((count, 2 * count))
-        self._injection = sparse.hstack([no_injection, unit_bus, 1j * unit_bus, -load_draw, dc_injection], format="csr")
+        self._injection = sparse.hstack([no_injection, unit_bus, 1j * unit_bus, dc_injection], format="csr")
 
         bounds = np.hstack(
             [
@@ -86,7 +75,6 @@ class _BalanceProblem:
                 np.tile([[-np.inf], [np.inf]], count),
                 np.array([generators.p_min_mw, generators.p_max_mw])[:, units] / base_mva,
                 np.array([generators.q_min_mvar, generators.q_max_mvar])[:, units] / base_mva,
-                load_limits,
                 dc_limits / base_mva,
             ]
         )
@@ -177,17 +165,6 @@ def _compute_end_admittances(network: TransmissionNetwork, links: np.ndarray) ->
     total = series + 0.5j * branches.charging_pu[links]
     end_shunt_pu = 0 if branches.end_shunt_pu is None else branches.end_shunt_pu[links].T.ravel()
     return np.append(total / abs(tap) ** 2, total) + end_shunt_pu, -np.append(series / tap.conj(), series / tap)
-
-
-def _build_variable_loads(
-    sheddable_pu: ComplexArray, feeder_bus_index: IntegerArray | None, is_selected: BoolArray, to_bus: sparse.csc_array
-) -> tuple[FloatArray, sparse.sparray]:
-    """Return the bounds of the variables of the loads and of the feeders, and their draw at each selected bus."""
-    loads = np.flatnonzero(is_selected & (sheddable_pu != 0))
-    feeders = loads[:0] if feeder_bus_index is None else np.unique(feeder_bus_index[is_selected[feeder_bus_index]])
-    limits = np.repeat([[0.0, 0.0, -np.inf], [1.0, np.inf, np.inf]], [len(loads), len(feeders), len(feeders)], axis=1)
-    draws = [to_bus[:, loads].multiply(sheddable_pu[loads]), to_bus[:, feeders], 1j * to_bus[:, feeders]]
-    return limits, sparse.hstack(draws)
 
 
 def _build_dc_lines(

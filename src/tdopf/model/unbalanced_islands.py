@@ -3,6 +3,7 @@
 The main network never is. See docs/reference/shortages.md.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -11,14 +12,15 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.forecast import Forecast, disconnect_islanded_feeders, list_connected_buses
 from tdopf.model.grid import GridHeader
-from tdopf.model.island_balance import has_feasible_power_flow
 from tdopf.model.islands import compute_shunt_range, label_islands, resolve_islands
-from tdopf.model.shortage import compute_sheddable_load, select_overload_ratings
-from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.model.shortage import compute_sheddable_load
+from tdopf.model.transmission import Interfaces, TransmissionNetwork, find_bus_indices
 from tdopf.model.unit_ranges import assign_required_outputs
 
-# A larger island is judged by its active power alone: there, a local search that fails is no evidence.
-_SEARCHED_BUS_COUNT_MAX = 300
+# Whether the AC islands of a mask are infeasible, given the network, that mask and the buses of the feeders.
+InfeasibilityTest = Callable[[TransmissionNetwork, BoolArray, IntegerArray], bool]
+
+_TESTED_BUS_COUNT_MAX = 300  # A larger island is judged by its active power alone, since the test is a solve.
 _LOSS_FRACTION_MAX = 0.25  # Of the load, with which an island's losses could absorb a surplus.
 _TYPICAL_FEEDER_MW = 5.0  # Only for the choice of the main network.
 _ROUNDING_MW = 1e-9
@@ -45,22 +47,24 @@ class _Supply(NamedTuple):
         return self.source_mw <= 0 and (self.load_mw > 0 or self.feeder_count > 0)
 
 
-def select_shutdowns(forecast: Forecast, header: GridHeader, *, searches_power_flows: bool = True) -> Shutdowns | None:
+def select_shutdowns(
+    forecast: Forecast, header: GridHeader, is_infeasible: InfeasibilityTest | None = None
+) -> Shutdowns | None:
     """Return what must stop so that every island but the main one can balance; None if nothing must.
 
     ``forecast`` must have all its limits. An island first loses its DC lines, and only then its generators.
+    Without ``is_infeasible``, only the bounds on its active power count.
     """
     own = forecast.transmission
     if header.settings.shortage is None or own.buses.is_reference.sum() == 1:
         return None
     feeder_bus = find_bus_indices(own.buses, list_connected_buses(header, forecast.feeders)).astype(np.int64)
-    network = replace(own, branches=select_overload_ratings(own.branches, header.settings.shortage))
-    island = label_islands(replace(own, dc_lines=None))
+    network, island = own, label_islands(replace(own, dc_lines=None))
     is_main, warnings = _find_main_network(own, island, feeder_bus), []
     has_changed = True
     while has_changed:  # A DC line that stops can unbalance the island at its other end.
         is_other, has_changed = network.buses.in_service & ~is_main, False
-        for is_member in _list_unbalanced_islands(network, is_other, feeder_bus, searches_power_flows):
+        for is_member in _list_unbalanced_islands(network, is_other, feeder_bus, is_infeasible):
             line_count = _count_running_lines(network)
             network, island_warnings = _stop_island(network, is_member, feeder_bus)
             warnings += island_warnings
@@ -78,7 +82,8 @@ def apply_shutdowns(forecast: Forecast, header: GridHeader, shutdowns: Shutdowns
     """Return ``forecast`` without the stopped elements, and without the buses and feeders that only they supply."""
     if shutdowns is None:
         return forecast
-    network, unramped = forecast.transmission, forecast.generators_without_ramps
+    network = own = forecast.transmission
+    unramped = forecast.generators_without_ramps
     in_service = network.generators.in_service & ~shutdowns.is_generator_stopped
     if (lines := network.dc_lines) is not None:
         lines = replace(lines, in_service=lines.in_service & ~shutdowns.is_dc_line_stopped)
@@ -89,12 +94,29 @@ def apply_shutdowns(forecast: Forecast, header: GridHeader, shutdowns: Shutdowns
     generators = replace(network.generators, in_service=in_service)
     network = replace(network, generators=generators, dc_lines=lines, secondary_costs=costs)
     network = resolve_islands(network, header.name, sheds_load=True)
+    if (interfaces := network.interfaces) is not None:
+        had_flow, has_flow = (find_interfaces(interfaces, each.branches.in_service) for each in (own, network))
+        network = replace(network, interfaces=remove_interface_limits(interfaces, had_flow & ~has_flow))
     return replace(
         forecast,
         transmission=network,
         feeders=disconnect_islanded_feeders(header, network.buses, forecast.feeders),
         generators_without_ramps=unramped and replace(unramped, in_service=in_service),
         warnings=(*forecast.warnings, *shutdowns.warnings),
+    )
+
+
+def find_interfaces(interfaces: Interfaces, is_branch_selected: BoolArray) -> BoolArray:
+    """Select the interfaces that have a selected branch."""
+    rows = interfaces.interface_index[is_branch_selected[interfaces.branch_index]]
+    return np.isin(np.arange(len(interfaces.names)), rows)
+
+
+def remove_interface_limits(interfaces: Interfaces, is_selected: BoolArray) -> Interfaces:
+    return replace(
+        interfaces,
+        flow_min_mw=np.where(is_selected, -np.inf, interfaces.flow_min_mw),
+        flow_max_mw=np.where(is_selected, np.inf, interfaces.flow_max_mw),
     )
 
 
@@ -118,7 +140,10 @@ def _find_main_network(network: TransmissionNetwork, island: IntegerArray, feede
 
 
 def _list_unbalanced_islands(
-    network: TransmissionNetwork, is_candidate: BoolArray, feeder_bus: IntegerArray, searches_power_flows: bool
+    network: TransmissionNetwork,
+    is_candidate: BoolArray,
+    feeder_bus: IntegerArray,
+    is_infeasible: InfeasibilityTest | None,
 ) -> list[BoolArray]:
     """Return the AC islands that fail by themselves, or else the groups of them that DC lines join and that fail."""
     partitions = [label_islands(replace(network, dc_lines=None))]
@@ -129,23 +154,24 @@ def _list_unbalanced_islands(
     reach = label_islands(network)
     is_candidate = is_candidate & np.isin(reach, reach[_list_generator_buses(network)])
     for labels in partitions:
-        unbalanced, searched = [], []
+        unbalanced, tested = [], []
         for label in np.unique(labels[is_candidate]):
             if not _can_balance_active_power(_sum_supply(network, is_member := labels == label, feeder_bus)):
                 unbalanced.append(is_member)
-            elif searches_power_flows and is_member.sum() <= _SEARCHED_BUS_COUNT_MAX:
-                searched.append(is_member)
-        # One search usually clears them all.
-        if len(searched) == 1 or (searched and not has_feasible_power_flow(network, np.any(searched, 0), feeder_bus)):
-            unbalanced += [each for each in searched if not has_feasible_power_flow(network, each, feeder_bus)]
+            elif is_member.sum() <= _TESTED_BUS_COUNT_MAX:
+                tested.append(is_member)
+        # One test of them all usually suffices.
+        if is_infeasible and tested and is_infeasible(network, np.any(tested, 0), feeder_bus):
+            unbalanced += [each for each in tested if len(tested) == 1 or is_infeasible(network, each, feeder_bus)]
         if unbalanced:
             return unbalanced
     return []
 
 
 def _can_balance_active_power(supply: _Supply) -> bool:
-    has_surplus = not supply.feeder_count and supply.lowest_mw > (1 + _LOSS_FRACTION_MAX) * supply.load_mw + 1.0
-    return not (supply.lacks_source or supply.highest_mw < -_ROUNDING_MW or has_surplus)
+    has_surplus = supply.lowest_mw > (1 + _LOSS_FRACTION_MAX) * supply.load_mw + 1.0
+    is_unbalanced = has_surplus or supply.highest_mw < -_ROUNDING_MW
+    return not (supply.lacks_source or (is_unbalanced and not supply.feeder_count))  # A feeder may draw or deliver.
 
 
 def _sum_supply(network: TransmissionNetwork, is_member: BoolArray, feeder_bus: IntegerArray) -> _Supply:

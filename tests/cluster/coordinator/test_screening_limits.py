@@ -5,11 +5,11 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
-from tdopf.formats.forecast.case_forecast import resolve_result_forecast
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.model.element_index import index_grid
+from tdopf.results.case_forecast import resolve_result_forecast
 from tests.support.raw_files import format_raw_text
 
 

@@ -33,7 +33,7 @@ def encode_durations(unit):
 
 
 @settings(fuzz_settings)
-@given(st.lists(st.integers(-(10**9), 10**9), min_size=1, max_size=5), st.sampled_from([",,.", ";.,", ";,.", "\t.,"]))
+@given(st.lists(st.integers(-(10**9), 10**9), min_size=1, max_size=5), st.sampled_from([",,.", ";.,", "\t,.", "\t.,"]))
 def test_grouped_integers_are_read_if_a_cell_shows_the_decimal_mark(values, marks):
     delimiter, separator, decimal_mark = marks
     cells = [f"{value:,}".replace(",", separator) for value in values] + [f"0{decimal_mark}92"]
@@ -89,3 +89,11 @@ def test_table_that_version_4_would_misread_waits_for_the_upgrade(index, data):
     parse_forecast(b"element,p_mw,offset_minutes\ngen.1,90,\ngen.1,80,5\n", index, stored_version=4)
     with pytest.raises(InputError, match="only once every host is upgraded"):
         parse_forecast(data, index, stored_version=4)
+
+
+@pytest.mark.parametrize(
+    "text", ["element;p_mw\nbus.1;1,250\nbus.2;0.9\n", 'element,p_mw\nbus.1,1.250\nbus.2,"12,5"\n']
+)
+def test_cell_that_contradicts_the_delimiter_shows_no_thousands_separator(text):
+    with pytest.raises(InputError, match="could mark decimals or thousands"):
+        parse_forecast_table(text.encode(), "forecast")

@@ -16,7 +16,6 @@ from tdopf.cluster.protocol.validation import ContributedChecks
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast.case_forecast import resolve_result_forecast
 from tdopf.formats.forecast.limit_rows import LimitChecks, list_limit_checks
 from tdopf.formats.forecast.reader import compute_forecast_digest
 from tdopf.formats.forecast.versions import TABLE_VERSION
@@ -26,6 +25,7 @@ from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import Feeder, GridHeader
+from tdopf.results.case_forecast import resolve_result_forecast
 
 _FEEDERS_PER_FETCH = 32
 _STORED_SOURCE = "forecast"

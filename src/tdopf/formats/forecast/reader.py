@@ -232,7 +232,7 @@ def _resolve_horizon(
     def resolve_advisory_rows(rows: pa.Table) -> Forecast | InputError:
         try:
             interval = _resolve_interval(rows, index, source, [], table_version)
-            shutdowns = select_shutdowns(interval, index.header, searches_power_flows=False)
+            shutdowns = select_shutdowns(interval, index.header)
             return apply_shutdowns(interval, index.header, shutdowns)
         except InputError as error:
             return type(error)(*error.problems)  # Its traceback would keep the interval's arrays.

@@ -70,11 +70,15 @@ def _list_matching_marks(columns: Iterable[pa.ChunkedArray], pattern: str) -> li
     ]
 
 
-def find_thousands_separator(number_columns: Sequence[pa.ChunkedArray]) -> str | None:
-    """Return the separator of thousands if cells show it, as 0.5 and 1,000,000 do, and none contradicts them."""
-    separators = {".,".replace(mark, "") for mark in _list_evident_decimal_marks(number_columns)}
-    separators.update(_list_matching_marks(number_columns, _MILLIONS_PATTERN))
-    return separators.pop() if len(separators) == 1 else None
+def find_thousands_separator(number_columns: Sequence[pa.ChunkedArray], delimiter: str) -> str | None:
+    """Return the separator of thousands if cells show it, as 0.5 and 1,000,000 do, and none contradicts them.
+
+    The decimal mark that ``delimiter`` implies counts only in a number with several separators.
+    """
+    grouping = set(_list_matching_marks(number_columns, _MILLIONS_PATTERN))
+    separators = grouping | {".,".replace(mark, "") for mark in _list_evident_decimal_marks(number_columns)}
+    implied_mark = {";": ",", "\t": ""}.get(delimiter, ".")
+    return separators.pop() if len(separators) == 1 and (grouping or implied_mark not in separators) else None
 
 
 def remove_thousands_separator(values: pa.ChunkedArray, separator: str) -> pa.ChunkedArray:

@@ -153,7 +153,7 @@ def parse_table(
         )
         decimal_mark = find_decimal_mark(numbers, ratios, delimiter)
         if not reads_plain_numbers:
-            cells = _normalize_numbers(cells, columns, find_thousands_separator(numbers), problems)
+            cells = _normalize_numbers(cells, columns, find_thousands_separator(numbers, delimiter), problems)
         converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise_if_resource_error(error)

@@ -1,6 +1,7 @@
 """The one definition of a case: its forecast with every limit. Solves, checks, screenings and exports all use it."""
 
 from dataclasses import replace
+from functools import partial
 
 from tdopf.formats.forecast.initial_state import InitialState, resolve_initial_state
 from tdopf.model.element_index import GridIndex
@@ -8,6 +9,7 @@ from tdopf.model.forecast import Forecast, apply_energy_limits
 from tdopf.model.grid import GridHeader
 from tdopf.model.ramps import remove_ramp_limits
 from tdopf.model.unbalanced_islands import apply_shutdowns, select_shutdowns
+from tdopf.results.island_solve import is_island_infeasible
 
 
 def resolve_case_forecast(header: GridHeader, forecast: Forecast, state: InitialState | None) -> Forecast:
@@ -19,7 +21,9 @@ def resolve_case_forecast(header: GridHeader, forecast: Forecast, state: Initial
     limited = own = apply_limits(state)
     if state and state.plan and forecast.transmission.buses.is_reference.sum() > 1:
         own = apply_limits(replace(state, plan=None))  # A plan's ranges are no reason to de-energise an island.
-    return apply_shutdowns(limited, header, select_shutdowns(own, header))
+    policy = header.settings.shortage
+    shutdowns = select_shutdowns(own, header, partial(is_island_infeasible, policy)) if policy else None
+    return apply_shutdowns(limited, header, shutdowns)
 
 
 def resolve_result_forecast(index: GridIndex, forecast: Forecast, initial_state: bytes | None) -> Forecast:
