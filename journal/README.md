@@ -308,6 +308,10 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A feeder in voltage collapse failed the grid, even with `[shortage]`](bugs/collapsed-feeder-fails-grid-with-shortage.md)
 - [One feeder's overvoltage failed the grid, even with `[shortage]`](bugs/forced-overvoltage-fails-grid.md)
 - [A shortage did not converge if the offers were near zero](bugs/shortage-with-cheap-offers.md)
+- [1,000 interfaces that could not bind made a solve of one second take a minute or more](bugs/many-interfaces-miss-deadline.md)
+- [The plan counted on more than a battery's feeder can export](bugs/plan-ignores-export-limits.md)
+- [A plan kept the energy for a battery's whole reserve award, or for none of it](bugs/plan-keeps-whole-reserve-energy.md)
+- [The plan took a DER that had been idle at a high offer for one at a limit](bugs/plan-takes-idle-der-for-limited.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -23,7 +23,6 @@ measurable: 2,700,740 $ with it and 2,701,287 $ without, the same feeders beyond
 ## Limits
 
 - A duty is a bound, so the plan meets one that is worth 300 $/MWh at any price. No other threshold was tried.
-- The bus voltage is that of the last result, although the network could raise it.
-- Several batteries of one feeder share a duty as this solve does, whatever their energy.
+- The bus voltage is that of the last result, or a higher one of the last plan. [Later changes](followable-plan.md) also divide a duty by the batteries' energy, and limit the devices' moves.
 - A duty to charge is not found, since generation can be curtailed.
 - Exact feeders inside the plan's iteration were not built. A prototype took 5.3 times the CPU time of a binding solve for six intervals.

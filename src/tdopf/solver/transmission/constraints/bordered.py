@@ -35,7 +35,7 @@ class BorderPattern(NamedTuple):
 
 @dataclass(frozen=True)
 class BorderedFamily(ConstraintFamily):
-    """Its ``evaluate_rows`` sets ``gradient``, and its ``add_hessian_terms`` ignores ``weight``. No row is omitted."""
+    """Its ``evaluate_rows`` sets ``gradient``, and its ``add_hessian_terms`` ignores ``weight``."""
 
     pattern: BorderPattern
     gradient: FloatArray = field(default_factory=lambda: np.empty(0), kw_only=True)  # Per entry of ``pattern``.

@@ -1,12 +1,12 @@
 """The limits of interfaces: ``side * (flow - limit) + excess``, with a side of 1 for a minimum and -1 for a maximum."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Self
 
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.transmission import Interfaces, TransmissionNetwork
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.family import (
@@ -30,6 +30,8 @@ from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.generator_model import INTERIOR_WIDTH_PU
 
 _LARGEST_FLOW_PU = 1000.0
+_SCREENED_ROW_COUNT = 128  # Fewer rows fill the factorization too little to be worth its new analysis.
+_SMALLEST_SCALE_PU = 1.0  # A row is near within a part of its limit, or of this.
 
 
 class InterfaceExcesses(PricedVariables):
@@ -49,6 +51,12 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
     row: IntegerArray  # Per summand.
     terminal: IntegerArray
     factor: FloatArray
+    # The last result of ``select_rows``. While its pattern stays the same object, so does the Newton matrix.
+    _selections: dict[bytes, Self] = field(default_factory=dict, kw_only=True, repr=False, compare=False)
+
+    @property
+    def is_screened(self) -> bool:
+        return len(self) > _SCREENED_ROW_COUNT and not len(self.excess)
 
     def __len__(self) -> int:
         return len(self.interface)
@@ -71,6 +79,26 @@ class InterfaceLimits(BorderedFamily, SoftFamily):
         ahead = compute_moved_power(state, self.terminal, dx, rotation)
         behind = compute_moved_power(state, self.terminal, -dx, rotation.conj())
         result[:] = self._sum_flows((ahead + behind) / 2 - state.terminal_power[self.terminal])
+
+    def mark_near_rows(self, state: NetworkState, loading: float, flow_change_pu: float, is_near: BoolArray) -> None:
+        if self.is_screened:
+            distance = self._sum_flows(state.terminal_power[self.terminal]) - self.side * self.limit
+            is_near[:] = distance < (1 - loading) * np.maximum(abs(self.limit), _SMALLEST_SCALE_PU) + flow_change_pu
+
+    def select_rows(self, is_selected: BoolArray) -> Self:
+        if is_selected.all():
+            return self
+        if (key := is_selected.tobytes()) not in self._selections:
+            rows, is_kept = np.flatnonzero(is_selected), is_selected[self.row]
+            row, vertex = (
+                np.searchsorted(rows, self.row[is_kept]),
+                np.unique(self.interface[rows], return_inverse=True)[1],
+            )
+            pattern = BorderPattern(vertex, row.repeat(4), self.pattern.entry_variable[is_kept.repeat(4)])
+            by_row = self.interface[rows], self.side[rows], self.limit[rows], self.excess
+            self._selections.clear()
+            self._selections[key] = type(self)(pattern, *by_row, row, self.terminal[is_kept], self.factor[is_kept])
+        return self._selections[key]
 
     def list_equality_rows(self) -> IntegerArray:
         return find_equality_rows(self.interface, -self.side * self.limit)
