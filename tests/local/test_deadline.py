@@ -16,12 +16,12 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.security import SecurityPolicy
 from tdopf.results.incumbent import rank_result
-from tdopf.results.look_ahead import planner, policy
+from tdopf.results.look_ahead import acceptance, planner, policy
 from tdopf.solver.interface import InfeasibleError, SolveError
 from tdopf.synthetic.generate import generate_grid
 from tests.solver.test_search_budget import create_holding_case
 from tests.support.two_bus_grid import parse_rows, read_two_bus_grid
-from tests.support.virtual_case import FORECAST_DIGEST, StepSeconds, solve_until_deadline
+from tests.support.virtual_case import FORECAST_DIGEST, StepSeconds, solve_until_deadline, spend_time
 
 STEPS = StepSeconds()
 HEADER = "offset_minutes,feeder,element,scale\n"
@@ -157,6 +157,31 @@ def test_later_failure_does_not_lose_the_incumbent(secure_ramped_grid, error):
         forecast, steps = parse_rows(secure_ramped_grid, "element,p_mw\nbus.2,150"), replace(STEPS, capture=500)
         timed = solve_until_deadline(solver, forecast, 2000, steps, intercept_iteration=fail_later_solves)
     assert timed.outcome.is_cut_short and "lost" in timed.summary["warnings"][-1]
+
+
+def test_required_solve_refutes_a_suspicion_without_a_third_solve(secure_ramped_grid, monkeypatch):
+    def suspect_terms(applied, _case, outcome):
+        return replace(applied, suspected=(applied, acceptance._measure_harm(outcome)))
+
+    forecast = parse_rows(secure_ramped_grid, PEAK)
+    with LocalSolver(secure_ramped_grid, 1) as solver:
+        expected = solve_until_deadline(solver, forecast).summary["digest"]
+        monkeypatch.setattr(policy, "revise_terms", suspect_terms)
+        for deadline_seconds in (2000, inf):
+            timed = solve_until_deadline(solver, forecast, deadline_seconds)
+            assert (timed.solve_count, timed.summary["digest"]) == (2, expected)
+
+
+def test_unsecured_incumbent_is_secured_before_a_slow_whole_solve(secure_ramped_grid):
+    def stall_whole_solve(solve_count, _):
+        if solve_count > 1:
+            spend_time(1000)
+
+    forecast, steps = parse_rows(secure_ramped_grid, PEAK), replace(STEPS, screening=0.1, capture=0.1, verification=0.1)
+    with LocalSolver(secure_ramped_grid, 1) as solver:
+        deadline_seconds = 5 * solve_until_deadline(solver, forecast, 1, steps).seconds
+        timed = solve_until_deadline(solver, forecast, deadline_seconds, steps, intercept_iteration=stall_whole_solve)
+    assert timed.outcome.is_cut_short and timed.summary["security"] != "unresolved"
 
 
 def test_infeasible_case_fails_after_one_solve(secure_ramped_grid):

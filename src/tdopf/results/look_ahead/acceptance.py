@@ -63,6 +63,11 @@ def revise_terms(applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveEr
     return replace(applied, plan=plan, warnings=(_COST_WARNING + reason,), suspected=(applied, harm))
 
 
+def is_suspicion_refuted(revised: AppliedPlan, unplanned: SolvedCase) -> bool:
+    """Return whether ``revised`` only tests for a harm that the solution without any plan has too."""
+    return bool(revised.suspected and not _is_worse(revised.suspected[1], _measure_harm(unplanned)))
+
+
 def _select_suspects(horizon: Horizon, prices: FloatArray) -> BoolArray:
     return prices > _SUSPECTED_FRACTION * (horizon.shortage or ShortagePolicy()).lost_load_price_per_mwh
 

@@ -27,7 +27,7 @@ from tdopf.model.forecast import Forecast
 from tdopf.results.case_executor import CaseExecutor, Result_co, SolvePoint
 from tdopf.results.incumbent import Candidate, Incumbent
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
-from tdopf.results.look_ahead.acceptance import revise_terms
+from tdopf.results.look_ahead.acceptance import is_suspicion_refuted, revise_terms
 from tdopf.results.look_ahead.plan_job import PlanJob, PlanState
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner, compute_inputs_digest
 from tdopf.results.look_ahead.time_budget import TimeBudget
@@ -91,7 +91,8 @@ class _CaseWork(Generic[Result_co]):
         elif planner.forecast.advisory:
             self._plan_job = PlanJob(executor, planner, previous or PlanState())
         self._has_plan_error = False
-        self._is_required_solve_stopped = False
+        self._has_required_solve = self._is_required_solve_stopped = False
+        self._first_solution: SolvedCase | None = None  # Of the required solve, wherever that stops.
         # How long the required solve has taken until its first solution, and until its last one.
         self._first_solution_seconds = self._last_solution_seconds = 0.0
         self._unplanned: Candidate[Result_co] | SolveError | None = None  # The end of the whole solve without a plan.
@@ -167,7 +168,7 @@ class _CaseWork(Generic[Result_co]):
     async def _solve_required(self, job: PlanJob | None) -> None:
         """Stop at the first solution if another solve follows and there is spare time; otherwise solve to the end."""
         case, budget, solve_index = self._case, self._budget, next(self._solve_indices)
-        start_seconds = budget.get_elapsed_seconds()
+        start_seconds, self._has_required_solve = budget.get_elapsed_seconds(), True
 
         async def observe_point(point: SolvePoint[Result_co]) -> bool:
             self._last_solution_seconds = budget.get_elapsed_seconds() - start_seconds
@@ -176,10 +177,12 @@ class _CaseWork(Generic[Result_co]):
             if not (is_end or point.precedes_run or case.screening):
                 return False  # The same solution is reported again at once.
             may_stop = is_followed and not is_end and budget.has_spare_time()
+            may_stop &= not point.has_deferred_screening or budget.permits_unsecured_incumbent()
             is_candidate = may_stop or point.precedes_run or (is_end and is_followed)
             if not (is_end or is_candidate or (job and job.needs_calibration)):
                 return False
             candidate = await self._create_candidate(case, solve_index, point)
+            self._first_solution = self._first_solution or candidate.solution.solved
             if job and job.needs_calibration:
                 job.calibration = candidate.solution.solved
             if not candidate.is_cut_short:
@@ -257,7 +260,7 @@ class _CaseWork(Generic[Result_co]):
         suspected: Candidate[Result_co] | None = None  # The last solution, of the terms before ``applied``.
         while True:
             case = await self._executor.compute(partial(self._planner.create_planned_case, applied))
-            revise = partial(revise_terms, applied, case)
+            revise = partial(self._revise_terms, applied, case)
             try:
                 candidate = await self._solve_whole(case, revise)
             except _NoTimeError:
@@ -266,13 +269,27 @@ class _CaseWork(Generic[Result_co]):
                 if not (revised := revise(error)):
                     raise
             else:
-                if not (revised := revise(candidate.solution.solved)):
+                revised = revise(candidate.solution.solved)
+                if revised and revised.suspected and not self._has_required_solve:
+                    await self._solve_required(self._plan_job)
+                    revised = revise(candidate.solution.solved)
+                if not revised:
+                    await candidate.verify_result()
                     return candidate
                 if revised.is_final and suspected:
                     await suspected.verify_result()
                     return suspected
                 suspected = candidate
             applied = revised
+
+    def _revise_terms(self, applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveError) -> AppliedPlan | None:
+        """The required solve usually refutes a suspicion, which saves a third solve."""
+        revised = revise_terms(applied, case, outcome)
+        return (
+            None
+            if revised and self._first_solution and is_suspicion_refuted(revised, self._first_solution)
+            else revised
+        )
 
     async def _solve_unplanned(self) -> Candidate[Result_co]:
         if isinstance(self._unplanned, SolveError):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from math import inf
 
 _RETURN_CHECK_FRACTION = 0.1
+_UNSECURED_FRACTION = 0.1  # A whole solve that must find its N-1 limits can take eight times the required one's time.
 _SPARE_FRACTION = 0.25
 _SWITCH_FRACTION = 0.5
 _COMMIT_FRACTION = 0.05
@@ -56,6 +57,10 @@ class TimeBudget:
 
     def get_seconds_until(self, time: float) -> float:
         return time - self.start_time - self.get_elapsed_seconds()
+
+    def permits_unsecured_incumbent(self) -> bool:
+        """Return whether a required solve may stop although its N-1 limits are missing or inaccurate."""
+        return self.get_seconds_until(self.start_time + _UNSECURED_FRACTION * self.seconds) > 0
 
     def has_spare_time(self) -> bool:
         return self.get_seconds_until(self.spare_end_time) > 0
