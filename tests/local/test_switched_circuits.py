@@ -176,3 +176,24 @@ def test_fixed_capacitor_returns_after_its_in_service_row(tmp_path, is_slow, row
     with LocalSolver(grid, 1) as solver:
         results = [solver.solve_forecast(row and read_rows(tmp_path, grid, f"capacitor.c,{row}")) for row in rows]
     assert [read_column(files, "devices", "setting")["capacitor.c"] for files in results] == expected
+
+
+@pytest.mark.parametrize("opening_command", ["Open Line.sw 1", "Disable Line.sw", "Disable Line.drop"])
+def test_ungrounded_single_phase_secondary_has_the_limits_of_an_import(tmp_path_factory, opening_command):
+    commands = (
+        "New Line.sw bus1=a bus2=n switch=y\n"
+        "New Transformer.t phases=1 buses=[n.1.0 p.1.2] kvs=[7.2 0.48] kvas=[50 50] xhl=2\n"
+        "New Line.drop phases=2 bus1=p.1.2 bus2=q.1.2 length=0.02\nNew Load.q phases=1 bus1=q.1.2 kv=0.48 kw=8\n"
+    )
+    (imported,) = read_grid(tmp_path_factory.mktemp("closed"), commands).feeders
+    grid = read_grid(directory := tmp_path_factory.mktemp("open"), commands, opening_command)
+    forecast = read_rows(directory, grid, f"{opening_command.split()[1]},true")
+    switched = prepare_feeder(grid.feeders[0], forecast.feeders[0], grid.header.settings).feeder
+
+    def list_limits(circuit):
+        limits = circuit.voltage_limits
+        ports = [sorted(circuit.nodes.name[port[port >= 0]].tolist()) for port in limits.port]
+        return sorted(zip(ports, limits.nominal_pu.tolist(), strict=True))
+
+    assert list_limits(switched.circuit) == list_limits(imported.circuit)
+    assert [b"q.1", b"q.2"] in [port for port, _ in list_limits(switched.circuit)]

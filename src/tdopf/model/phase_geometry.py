@@ -10,6 +10,7 @@ from tdopf.model.grounding import find_floating_nodes, list_ground_ports
 
 # At no load a phase is near 1 pu. A neutral or an open conductor is near 0, or 0.5 if back-fed between two phases.
 MIN_PHASE_VOLTAGE_PU = 0.7
+_MIN_LINE_VOLTAGE_PU = MIN_PHASE_VOLTAGE_PU * np.sqrt(3)
 _MIN_BACK_FED_VOLTAGE_PU = 0.1  # Above what coupling alone gives a loaded conductor.
 _MAX_WYE_VOLTAGE_PU = 1.4  # Between a phase-to-neutral voltage and a line-to-line or high-leg one.
 _NOMINAL_VOLTAGES_PU = np.array([np.sqrt(3) / 2, 1.0, 1.5, np.sqrt(3), 2.0])
@@ -73,11 +74,18 @@ class PhaseGeometry:
         self._bus_ports = np.vstack([list_ground_ports(np.flatnonzero(is_grounded & is_phase)), pairs])
         self._is_phase = np.append(is_phase, False)
         self._is_phase[pairs] = True
+        # Stray admittances divide the voltage of an ungrounded single coil at will, so neither end may reach 0.7 pu.
+        is_single = ~is_grounded & ~np.isin(section, section[np.bincount(bus_index)[bus_index] > 2])
+        ends = self._list_phase_pairs(bus_index, is_single, MIN_PHASE_VOLTAGE_PU)
+        self._is_phase[ends[np.arange(len(ends)), magnitude[ends].argmax(axis=1)]] = True
+        self.is_supplied = self._is_phase[:-1] | np.isin(np.arange(len(bus_index)), ends)
 
     def get_phase_mask(self) -> BoolArray:
         return self._is_phase[:-1]
 
-    def _list_phase_pairs(self, bus_index: IndexArray, is_selected: BoolArray) -> IndexArray:
+    def _list_phase_pairs(
+        self, bus_index: IndexArray, is_selected: BoolArray, min_pu: float = _MIN_LINE_VOLTAGE_PU
+    ) -> IndexArray:
         nodes_by_bus: dict[int, list[int]] = {}
         for node in np.flatnonzero(is_selected).tolist():
             nodes_by_bus.setdefault(bus_index[node], []).append(node)
@@ -85,7 +93,7 @@ class PhaseGeometry:
             (first, second)
             for nodes in nodes_by_bus.values()
             for first, second in combinations(nodes, 2)
-            if abs(self._no_load_pu[first] - self._no_load_pu[second]) > MIN_PHASE_VOLTAGE_PU * np.sqrt(3)
+            if abs(self._no_load_pu[first] - self._no_load_pu[second]) > min_pu
         ]
         return np.array(pairs, np.int32).reshape(-1, 2)
 

@@ -28,6 +28,7 @@ class SwitchedLimits(NamedTuple):
     is_phase: BoolArray
     is_load_port_on_phase: BoolArray
     floating_ports: FloatingPorts
+    is_supplied: BoolArray  # Per node: a phase, or either end of an ungrounded single coil.
 
 
 def _label_circuit_sections(circuit: Circuit) -> IndexArray:
@@ -64,4 +65,6 @@ def derive_voltage_limits(
     floating = FloatingPorts(loads, ders, is_supplied, mode_kv, lambda ports: compute_mode(grounding_ports, ports))
     limits = geometry.select_limits(floating.limited_ports, geometry.find_open_delta_phases(nodes, loads))
     neutral_index = label_floating_neutrals(loads, ders, mode_kv)
-    return SwitchedLimits(limits, neutral_index, no_load_pu, geometry.get_phase_mask(), is_on_phase, floating)
+    return SwitchedLimits(
+        limits, neutral_index, no_load_pu, geometry.get_phase_mask(), is_on_phase, floating, geometry.is_supplied
+    )

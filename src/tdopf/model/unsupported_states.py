@@ -33,7 +33,7 @@ def describe_unsupported_items(whole: Feeder, states: SwitchStates) -> dict[byte
         is_connected = find_supplied_nodes(whole.circuit, *masks)[energisation.is_energised]
         return {name: _OPEN_PHASE.format(name.decode()) for name in nodes.name[is_phase & ~is_connected].tolist()}
 
-    found = [(nodes.name[is_phase & ~limits.is_phase], _OPEN_PHASE)]
+    found = [(nodes.name[is_phase & ~limits.is_supplied], _OPEN_PHASE)]
     for part in (loads, ders):
         is_low = np.abs(compute_port_phasors(part.port, limits.no_load_pu)) < MIN_DER_VOLTAGE_PU
         is_used = np.append(is_phase, False)[part.port].any(axis=1) if part is loads else True
