@@ -393,7 +393,7 @@ def _has_settled_prices(iterate: CoupledIterate) -> bool:
     return (
         iterate.barrier <= options.security.pricing_barrier_ratio * iterate.compute_final_barrier()
         and residuals.largest_primal <= options.security.pricing_primal_tolerance
-        and residuals.dual <= options.dual_tolerance * iterate.weights.cost
+        and residuals.dual <= options.security.pricing_dual_tolerance * iterate.weights.cost
     )
 
 
