@@ -16,7 +16,8 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.security import SecurityPolicy
 from tdopf.results.incumbent import rank_result
-from tdopf.results.look_ahead import acceptance, planner, policy
+from tdopf.results.look_ahead import planner, policy
+from tdopf.results.look_ahead.withholding import sum_shed_load
 from tdopf.solver.interface import InfeasibleError, SolveError
 from tdopf.synthetic.generate import generate_grid
 from tests.solver.test_search_budget import create_holding_case
@@ -161,7 +162,9 @@ def test_later_failure_does_not_lose_the_incumbent(secure_ramped_grid, error):
 
 def test_required_solve_refutes_a_suspicion_without_a_third_solve(secure_ramped_grid, monkeypatch):
     def suspect_terms(applied, _case, outcome):
-        return replace(applied, suspected=(applied, acceptance._measure_harm(outcome)))
+        return replace(
+            applied, suspected=(applied, sum_shed_load(outcome.master.unpriced_solution, outcome.feeder_results))
+        )
 
     forecast = parse_rows(secure_ramped_grid, PEAK)
     with LocalSolver(secure_ramped_grid, 1) as solver:

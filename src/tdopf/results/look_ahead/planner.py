@@ -6,14 +6,12 @@ Every function blocks, and none reads a clock. ``policy.py`` decides when they r
 import hashlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from typing import NamedTuple
 
 import pyarrow as pa
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
 from tdopf.formats.forecast.plan_rows import build_plan_rows
 from tdopf.model.advisory import list_offsets
-from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
 from tdopf.model.plan import Horizon, Plan, PlanFailure
@@ -26,13 +24,6 @@ from tdopf.results.security import CaseScreening
 from tdopf.solver.plan.solve import solve_plan
 
 
-class Harm(NamedTuple):
-    """The part of a binding solution that no plan may increase."""
-
-    shed_mw: float
-    emergency_excess: FloatArray  # Per feeder, its largest relative one. NaN where the plan cannot be its cause.
-
-
 @dataclass(frozen=True, slots=True)
 class AppliedPlan:
     """A plan with those of its terms that a binding solve takes."""
@@ -41,8 +32,9 @@ class AppliedPlan:
     plan: Plan
     reduced: Sequence[ReducedFeeder]
     warnings: tuple[str, ...] = ()  # About the terms that were dropped.
-    suspected: "tuple[AppliedPlan, Harm] | None" = None  # Further terms, which stand unless these do less harm.
-    is_final: bool = False
+    # Further terms and the MW shed with them. They are final unless these shed less.
+    suspected: "tuple[AppliedPlan, float] | None" = None
+    is_final: bool = False  # These are those further terms, whose solution stands.
 
 
 def compute_inputs_digest(identity: CaseIdentity) -> str:

@@ -165,7 +165,8 @@ def _compute_battery_bounds(model: HorizonModel, planned_mw: FloatArray, headroo
     An offer alone cannot: the price at a battery differs from the plan's by the error of its loss factor.
     """
     horizon, batteries = model.horizon, model.batteries
-    lowest_mw = batteries.p_min_mw.clip(max=0) if horizon.has_priced_duties else batteries.p_min_mw
+    holding_mw = compute_output(batteries, np.zeros(1))  # At which the stored energy is constant.
+    lowest_mw = np.minimum(batteries.p_min_mw, holding_mw) if horizon.has_priced_duties else batteries.p_min_mw
     # In each interval, the generators' headroom can replace this share of what the batteries could deliver less.
     reducible_mw = (planned_mw - lowest_mw).clip(0)
     share = np.minimum(headroom_mw / np.maximum(reducible_mw.sum(axis=1), np.finfo(float).eps), 1.0)
