@@ -1,4 +1,4 @@
-# A back-fed delta load has no verdict (open)
+# A back-fed delta load has no verdict
 
 **Found by** an independent test of the importer's fixes. 09ab128 says `infeasible`.
 
@@ -7,7 +7,7 @@ names the nodes at 0.5 pu, but blames a floating neutral. No power flow meets th
 
 **Cause,** by reading. The open conductor floats like a neutral, and a [floating neutral prevents a verdict](verdict-ignores-unsearched-choices.md).
 
-**No fix was attempted.** The same mark makes the release check test that conductor's stability, so the model would need a second one. The rule stays, because
-the wrong `infeasible` that it prevents is worse.
+**Fix.** The ports of a three-phase delta load no longer withhold a verdict. The two at the open conductor carry one current and divide one line voltage, so no power flow
+has both near 1 pu. The release check still tests that conductor's stability. Under `[shortage]`, the feeder is de-energised.
 
-**Test.** A strict `xfail` in `tests/formats/opendss/test_known_issues.py`.
+**Test.** `test_back_fed_delta_load_is_infeasible`.

@@ -19,8 +19,10 @@ test of that fix showed healthy islands blacked out: `case179_goc` with 34 GW, a
 The seeded test had only one small topology.
 
 **Open.** The transmission model does not know what a feeder can draw or deliver, so the island's solve leaves both free. Bounding
-the draw at 0 de-energised an island that its feeder's generator could balance. An island that has a source, and whose feeders
-cannot absorb its surplus or cover its deficit without load, still fails the grid. The main network is not the largest island by
+the draw at 0 de-energised an island that its feeder's generator could balance. If the whole case's verdict then lists a bus of an island with feeders,
+`execute_case` solves it again without that island. The row `island.N` of the result's initial state records this, so that verification and
+exports derive the same case from their inputs. Bounds on the feeders' draw in the stored index were rejected without a trial: losses make them unsound.
+The verdict's time remains, which was not measured at full size. The main network is not the largest island by
 buses: in two of the four reports, that was the dead one or a tie.
 
 **Test.** `tests/local/test_unbalanced_islands.py`. Its seeded test requires that every random island is published, and that the

@@ -18,7 +18,12 @@ Four results are newly refused, and the engine reproduced none of them. Every re
 | Any negative pivot | Over 40 of the right results have one |
 | Only a voltage that falls | It missed an unbalanced root, whose voltages rose by 4% to 14% |
 
-**Cost.** One more factorization for a feeder with a negative pivot. Such a case has no result now, even where curtailment would give a stable one: the solver has no
-limit on stability.
+**Cost.** One more factorization for a feeder with a negative pivot.
 
-**Test.** `tests/solver/test_unstable_power_flow.py`, with an expected failure for that curtailment.
+**Derating.** The solver has no limit on stability, so such a case at first had no result. A feeder now [derates itself](../../docs/design/feeder-decisions.md#unstable-power-flows).
+Exports of 8 to 11 MW are published in 16 to 75 iterations, with or without emergency limits and `[shortage]`.
+
+**Open.** The compensated load was published in 3 of 4 cases with both tables, and in none with `[shortage]` alone. There the derated run fails, probably because its stable power flow
+is above the voltage limit, and the diagnosis finds the unstable point again. Without `[shortage]`, nothing can be derated, and the release check names the load.
+
+**Test.** `tests/solver/test_unstable_power_flow.py`, and an expected failure in `test_known_verdicts.py`.

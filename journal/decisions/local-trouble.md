@@ -24,3 +24,13 @@ Only violations of at least half the largest count in one search, which is then 
 It accepts an emergency excess that the idle feeder avoids at 1 pu only if the feeder without load does not clearly avoid it at the published voltage, and the buses' limits permit no common shift to 1 pu.
 
 **Not carried.** The next interval finds the same feeders again, so that no decision outlives its cause. That costs a failed run and one or two searches.
+
+## Attempts that failed
+
+| Open defect | Attempt | Result |
+|---|---|---|
+| A floating neutral reaches an unstable power flow | Start such a feeder by raising its load in 30 steps | Failures fell from 23 to 8 of 45 inputs. But two of those inputs and one existing test, all published before, then failed. The solver has no test of a neutral's stability with which to choose between the two starts |
+| A load has no power flow on either side of its jump | Under `[shortage]`, shed 5% until no load is on a jump | It was published, after 110 to 120 iterations and with 30% of the load shed. The rule would also shed wherever confining the load succeeds, because derating must precede the searches. Without `[shortage]`, the release check names the load |
+| Parallel tap changers must move | Let each have a ratio stage although their windings share ports | They stayed held: a stage must be equivalent to one element's tap, and parallel ones circulate a current. Moving them together needs a new kind of device |
+| An overload beyond its emergency limit rises to hold a normal limit | Bound it by its least value at the highest ordinary bus voltage | Its test passed, but one service transformer then caused a redispatch of 41 MW, which `test_small_overload_does_not_redispatch_the_region` forbids. The two rules conflict unless the bound gives way to generation costs and not to normal limits |
+| A feeder sheds 4.6 kW without a shortage, at seed 1032 | Start `without_shedding` at a barrier of 1, or with ten times its cost weight | The same result in both |

@@ -156,3 +156,15 @@ def test_emergency_rating_is_met_by_exceeding_a_normal_voltage_limit(tmp_path, l
     (files,) = solve_sequence(grid, "f,transformer.boost,,1.0625,,\n")
     assert read_summary(files)["emergency_feeders"] == []
     assert {row["limit"] for row in read_rows(files)} == {"current_max", "voltage_max"}
+
+
+@pytest.mark.parametrize("properties", COLLAPSING_LOADS)
+def test_collapse_without_shortage_is_named_after_one_run(tmp_path, properties):
+    def check_iteration(report):
+        assert report.iteration < 60
+
+    with LocalSolver(create_grid(tmp_path, f"BatchEdit Load..* {properties}", **EMERGENCY), 1) as solver:
+        for scale in (9, 12, 16):
+            forecast = parse_forecast(f"{HEADER}f,load.*,{scale},,,\n".encode(), solver.index)
+            with pytest.raises(InfeasibleError, match="feeder f has no stable power flow"):
+                solver.solve_forecast(forecast, observe_iteration=check_iteration)

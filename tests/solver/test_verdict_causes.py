@@ -56,6 +56,13 @@ def test_collapsed_feeder_is_the_cause_with_emergency_limits(tmp_path):
         assert raised.value.violations.keys() == {"f1"}
 
 
+def test_gross_overload_with_a_jump_at_vlowpu_has_an_outcome_with_emergency_limits(tmp_path):
+    grid = create_grid(tmp_path, ["", "Edit Load.town vminpu=0.5"], load_mw=10)
+    for scale in (16, 20):
+        with pytest.raises(InfeasibleError, match="f1 has no stable power flow"):
+            solve_table(grid, f"feeder,element,scale\nf1,load.town,{scale}\n")
+
+
 def test_feeder_with_a_power_flow_below_the_collapse_threshold_gets_no_verdict(tmp_path, monkeypatch):
     def raise_failure(*_, **__):
         raise ConvergenceError("did not converge")

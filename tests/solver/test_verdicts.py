@@ -20,7 +20,6 @@ from testbed.loads import scale_loads
 from testbed.public_data import PUBLIC_DATA_DIRECTORY
 from tests.solver.test_degraded_results import create_congested_grid, set_limits
 from tests.solver.test_excess_prices import create_grid, solve_table
-from tests.support.known_failures import mark_known_failure
 from tests.support.solving import update_conditions
 from tests.support.transmission_networks import add_island, create_network, update_rows
 
@@ -369,11 +368,7 @@ def test_collapsed_feeder_with_a_delta_load_is_named(tmp_path, scale):
         ("vminpu=0 vlowpu=0", (10, 13, 20, 40, 100)),
         ("vminpu=0", (10, 13, 20, 40, 100)),
         (DELTA_LOAD, (10, 13, 100)),
-        pytest.param(
-            DELTA_LOAD,
-            range(18, 50),
-            marks=mark_known_failure("rounding decides at which of these scales the search fails", ConvergenceError),
-        ),
+        (DELTA_LOAD, range(18, 50)),
     ],
 )
 def test_collapsed_feeder_is_the_cause(tmp_path, properties, scales):

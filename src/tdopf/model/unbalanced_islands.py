@@ -3,19 +3,20 @@
 The main network never is. See docs/reference/shortages.md.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray, encode_names
 from tdopf.model.forecast import Forecast, disconnect_islanded_feeders, list_connected_buses
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import compute_shunt_range, label_islands, resolve_islands
 from tdopf.model.shortage import compute_sheddable_load
 from tdopf.model.transmission import Interfaces, TransmissionNetwork, find_bus_indices
 from tdopf.model.unit_ranges import assign_required_outputs
+from tdopf.model.violations import ViolatedLimits
 
 # Whether the AC islands of a mask are infeasible, given the network, that mask and the buses of the feeders.
 InfeasibilityTest = Callable[[TransmissionNetwork, BoolArray, IntegerArray], bool]
@@ -48,12 +49,16 @@ class _Supply(NamedTuple):
 
 
 def select_shutdowns(
-    forecast: Forecast, header: GridHeader, is_infeasible: InfeasibilityTest | None = None
+    forecast: Forecast,
+    header: GridHeader,
+    is_infeasible: InfeasibilityTest | None = None,
+    infeasible_bus_numbers: Sequence[int] = (),
 ) -> Shutdowns | None:
     """Return what must stop so that every island but the main one can balance; None if nothing must.
 
     ``forecast`` must have all its limits. An island first loses its DC lines, and only then its generators.
-    Without ``is_infeasible``, only the bounds on its active power count.
+    Without ``is_infeasible``, only the bounds on its active power count. ``infeasible_bus_numbers`` are those of
+    ``list_infeasible_island_buses``.
     """
     own = forecast.transmission
     if header.settings.shortage is None or own.buses.is_reference.sum() == 1:
@@ -61,10 +66,10 @@ def select_shutdowns(
     feeder_bus = find_bus_indices(own.buses, list_connected_buses(header, forecast.feeders)).astype(np.int64)
     network, island = own, label_islands(replace(own, dc_lines=None))
     is_main, warnings = _find_main_network(own, island, feeder_bus), []
-    has_changed = True
+    has_changed, is_known_infeasible = True, np.isin(own.buses.number, infeasible_bus_numbers)
     while has_changed:  # A DC line that stops can unbalance the island at its other end.
         is_other, has_changed = network.buses.in_service & ~is_main, False
-        for is_member in _list_unbalanced_islands(network, is_other, feeder_bus, is_infeasible):
+        for is_member in _list_unbalanced_islands(network, is_other, feeder_bus, is_infeasible, is_known_infeasible):
             line_count = _count_running_lines(network)
             network, island_warnings = _stop_island(network, is_member, feeder_bus)
             warnings += island_warnings
@@ -76,6 +81,24 @@ def select_shutdowns(
     if own.dc_lines is not None and network.dc_lines is not None:
         is_line_stopped = own.dc_lines.in_service & ~network.dc_lines.in_service
     return Shutdowns(own.generators.in_service & ~network.generators.in_service, is_line_stopped, tuple(warnings))
+
+
+def list_infeasible_island_buses(
+    forecast: Forecast, header: GridHeader, violations: Mapping[str, ViolatedLimits]
+) -> list[int]:
+    """Return a bus of each island with feeders, other than the main one, that a verdict has found unbalanced.
+
+    Only a solve knows what feeders can draw. ``violations`` are those of the verdict on ``forecast``.
+    """
+    network, limits = forecast.transmission, violations.get("")
+    if header.settings.shortage is None or limits is None:
+        return []
+    feeder_bus = find_bus_indices(network.buses, list_connected_buses(header, forecast.feeders)).astype(np.int64)
+    island = label_islands(replace(network, dc_lines=None))
+    names = encode_names([f"bus.{number}" for number in network.buses.number.tolist()])
+    is_unbalanced = np.isin(names, limits.element) & np.isin(island, island[feeder_bus])
+    buses = np.flatnonzero(is_unbalanced & ~_find_main_network(network, island, feeder_bus))
+    return network.buses.number[buses[np.unique(island[buses], return_index=True)[1]]].tolist()
 
 
 def apply_shutdowns(forecast: Forecast, header: GridHeader, shutdowns: Shutdowns | None) -> Forecast:
@@ -144,6 +167,7 @@ def _list_unbalanced_islands(
     is_candidate: BoolArray,
     feeder_bus: IntegerArray,
     is_infeasible: InfeasibilityTest | None,
+    is_known_infeasible: BoolArray,
 ) -> list[BoolArray]:
     """Return the AC islands that fail by themselves, or else the groups of them that DC lines join and that fail."""
     partitions = [label_islands(replace(network, dc_lines=None))]
@@ -156,7 +180,8 @@ def _list_unbalanced_islands(
     for labels in partitions:
         unbalanced, tested = [], []
         for label in np.unique(labels[is_candidate]):
-            if not _can_balance_active_power(_sum_supply(network, is_member := labels == label, feeder_bus)):
+            supply = _sum_supply(network, is_member := labels == label, feeder_bus)
+            if is_known_infeasible[is_member].any() or not _can_balance_active_power(supply):
                 unbalanced.append(is_member)
             elif is_member.sum() <= _TESTED_BUS_COUNT_MAX:
                 tested.append(is_member)

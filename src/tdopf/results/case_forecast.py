@@ -22,7 +22,8 @@ def resolve_case_forecast(header: GridHeader, forecast: Forecast, state: Initial
     if state and state.plan and forecast.transmission.buses.is_reference.sum() > 1:
         own = apply_limits(replace(state, plan=None))  # A plan's ranges are no reason to de-energise an island.
     policy = header.settings.shortage
-    shutdowns = select_shutdowns(own, header, partial(is_island_infeasible, policy)) if policy else None
+    bus_numbers = state.infeasible_bus_numbers if state else ()
+    shutdowns = select_shutdowns(own, header, partial(is_island_infeasible, policy), bus_numbers) if policy else None
     return apply_shutdowns(limited, header, shutdowns)
 
 

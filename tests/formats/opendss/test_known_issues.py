@@ -5,7 +5,7 @@ import pytest
 
 from tdopf.formats.opendss.process_pool import run_in_subprocess
 from tdopf.model.errors import InputError
-from tdopf.solver.interface import ConvergenceError, InfeasibleError, SolveError
+from tdopf.solver.interface import InfeasibleError, SolveError
 from tests.support.opendss import import_in_process, write_model
 from tests.support.original_models import SolvedModel
 from tests.support.pool_tasks import read_text_file
@@ -73,7 +73,6 @@ def test_open_load_with_its_own_neutral_node_is_imported(tmp_path):
     assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6
 
 
-@mark_open("the open conductor counts as a floating neutral", ConvergenceError)
 def test_back_fed_delta_load_is_infeasible(tmp_path):
     commands = "New Line.tap bus1=a bus2=b length=0.5\nNew Load.d bus1=b conn=delta kv=12.47 kw=30\nOpen Line.tap 1 2"
     with pytest.raises(InfeasibleError):

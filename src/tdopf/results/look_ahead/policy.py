@@ -18,12 +18,13 @@ from functools import partial
 from itertools import count
 from typing import Generic
 
-from tdopf.formats.forecast.initial_state import InitialState, replace_plan_rows
+from tdopf.formats.forecast.initial_state import InitialState, replace_island_rows, replace_plan_rows
 from tdopf.formats.forecast.plan_rows import StopPoint, add_stop_point, read_stop_point
 from tdopf.formats.result.encoding import encode_table
 from tdopf.formats.result.files import decode_table
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
+from tdopf.model.unbalanced_islands import list_infeasible_island_buses
 from tdopf.results.case_executor import CaseExecutor, Result_co, SolvePoint
 from tdopf.results.incumbent import Candidate, Incumbent
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
@@ -33,7 +34,7 @@ from tdopf.results.look_ahead.planner import AppliedPlan, Planner, compute_input
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import VerificationError
 from tdopf.results.solved_case import SolvedCase
-from tdopf.solver.interface import ConvergenceError, SolveError
+from tdopf.solver.interface import ConvergenceError, InfeasibleError, SolveError
 
 logger = logging.getLogger(__name__)
 
@@ -70,11 +71,22 @@ async def execute_case(
     """Return the result to publish, or raise the error of the case without a plan.
 
     A ``state`` that has the plan of this very model and forecast is a replay's, and is not planned again.
+    After a verdict on an island with feeders, the case is solved without that island, and its state records that.
     """
     if state and state.plan and state.plan.inputs_digest != compute_inputs_digest(identity):
         state = await executor.compute(partial(replace_plan_rows, index, state, None))
-    case = await executor.compute(partial(create_case, index.header, forecast, state, identity))
-    return await _CaseWork(executor, Planner(index, forecast, state, case), previous, budget).find_outcome()
+    bus_numbers: list[int] = []
+    while True:
+        if bus_numbers or (state and state.infeasible_bus_numbers):
+            state = await executor.compute(partial(replace_island_rows, index, state, bus_numbers))
+        case = await executor.compute(partial(create_case, index.header, forecast, state, identity))
+        try:
+            return await _CaseWork(executor, Planner(index, forecast, state, case), previous, budget).find_outcome()
+        except InfeasibleError as error:
+            found = list_infeasible_island_buses(case.forecast, index.header, error.violations)
+            if set(found) <= set(bus_numbers):
+                raise
+            bus_numbers = sorted({*bus_numbers, *found})
 
 
 class _CaseWork(Generic[Result_co]):

@@ -41,6 +41,7 @@ _REMOVABLE_EXCESS = 0.25  # In those units. Normal limits cannot be the cause of
 _LOWEST_USABLE_VOLTAGE_PU = 0.5  # Below it, loads have their nominal impedance, and the engine may find no solution.
 _SMALLEST_PENALIZED_MVA = 50.0  # In a diagnosis, a smaller feeder's violations have the slope of this size.
 _LOWEST_BUS_VOLTAGE_PU = 0.75  # A bus's own minimum may be 0.
+_HIGHEST_BUS_VOLTAGE_PU = 1.25
 
 
 def _has_controls(formulation: Formulation) -> bool:
@@ -130,6 +131,12 @@ class EmergencyBounds:
             return None
         unloaded = EmergencyBounds(self._formulation, self._conditions.shed_load(1.0), self._limits, self.bus_limits_pu)
         return None if has_power_flow and unloaded.exceeded_kinds[0] else unloaded
+
+    @property
+    def has_power_flow(self) -> bool:
+        """Whether the standalone solves have found one at the nominal voltage, or at the bus's highest."""
+        voltage = min(self.bus_limits_pu[1], _HIGHEST_BUS_VOLTAGE_PU)
+        return bool(self._nominal_state or self._find_reference_state(voltage))
 
     @property
     def is_collapsed(self) -> bool:

@@ -1,5 +1,6 @@
 """The choices of a feeder that a run does not search. A diagnosis relaxes them, or its certificate omits them."""
 
+import itertools
 from dataclasses import replace
 
 import numpy as np
@@ -52,6 +53,10 @@ def list_displaced_neutrals(circuit: Circuit, violated_ports: IndexArray) -> lis
     ports = np.concatenate([each.port for each in elements])
     names = np.concatenate([each.name.repeat(np.diff(each.offset)) for each in elements])
     is_shared = (neutral_index >= 0) & (np.bincount(neutral_index + 1)[neutral_index + 1] > 1)
+    # The conductor behind an open one floats too, but the two ports of a delta load there divide one line voltage.
+    for start, end in itertools.pairwise(circuit.loads.offset.tolist()):
+        if end - start == 3 and len(np.unique(ports[start:end])) == 3:
+            is_shared[start:end] = False
     name_by_port = dict(zip(map(frozenset, ports[is_shared].tolist()), names[is_shared], strict=True))
     keys = [frozenset(port) for port in violated_ports.tolist()]
     if not name_by_port.keys() >= set(keys):

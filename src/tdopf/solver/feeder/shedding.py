@@ -9,7 +9,7 @@ from tdopf.model.grid import FeederConditions
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.feeder.excess_pricing import ExcessPricing
 from tdopf.solver.feeder.kernels.excesses import KIND_COUNT, LOWER_VOLTAGE
-from tdopf.solver.feeder.kernels.layout import Problem
+from tdopf.solver.feeder.kernels.layout import CURRENT, Problem
 from tdopf.solver.feeder.kernels.shedding import LARGEST_DRAW_GAIN
 from tdopf.solver.feeder.limited_phasors import measure_limit_values
 from tdopf.solver.feeder.model.collapse import COLLAPSE_VOLTAGE_PU, RAISED_COLLAPSE_VOLTAGE_PU
@@ -18,6 +18,7 @@ from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import NO_SHEDDING, ShortageStatus
 
 _SERVED_FRACTIONS = 0.5 ** np.arange(1, 17)  # Those that a cold start tries.
+_CONTINUED_FRACTIONS = 0.9 ** np.arange(30, 0, -1)
 
 
 class ShortageTerms(NamedTuple):
@@ -83,8 +84,24 @@ def start_with_shed_load(formulation: Formulation, subproblem: Subproblem, start
         previous = voltage
 
 
+def start_by_continuation(subproblem: Subproblem, start_cold: Callable[..., None]) -> None:
+    """Raise the load to its whole value in steps, each from the last power flow."""
+    controls, index, currents = subproblem.problem.controls, subproblem.shed_index, 0.0
+    upper = controls["upper"][index]
+    for served in _CONTINUED_FRACTIONS.tolist():
+        start_cold(currents, shed_fraction=1 - served)
+        if has_converged(subproblem):
+            currents = subproblem.iterate.point[CURRENT].copy()
+    controls["upper"][index] = upper
+    start_cold(currents)
+
+
+def has_converged(subproblem: Subproblem) -> bool:
+    return bool(subproblem.scalars["primal_residual"] < subproblem.options.monitored_distance_pu)
+
+
 def _measure_lowest_voltage(formulation: Formulation, subproblem: Subproblem) -> float:
     """Return 0 if the cold start's power flow has not converged."""
-    if not subproblem.scalars["primal_residual"] < subproblem.options.monitored_distance_pu:
+    if not has_converged(subproblem):
         return 0.0
     return float(measure_limit_values(formulation, subproblem).voltage_min.min(initial=1.0))

@@ -40,6 +40,7 @@ SECOND_START = "second_start"
 _CONTINUED_BARRIER = 3e-3  # A run that was nearly solved continues from this barrier after a change of its bounds.
 # With larger costs, a first excess's price looks like a sign of infeasibility. Smaller ones delay a large grid.
 _WEIGHT_WITHOUT_SHEDDING = 0.01
+_DERATING_LIMIT = 20
 
 
 class Run(NamedTuple):
@@ -73,6 +74,11 @@ def complete_run(iterate: CoupledIterate, run: Run) -> None:
         follow_path()
     while bound_deepened_excesses(iterate):
         _restart_with_bounds(iterate, run)
+        follow_path()
+    for _ in range(_DERATING_LIMIT):
+        if not iterate.replies[:, Reply.NEEDS_DERATING].any():
+            break
+        restart_run(iterate, run.device_policies, _CONTINUED_BARRIER)
         follow_path()
 
 

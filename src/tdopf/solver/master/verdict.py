@@ -35,6 +35,7 @@ from tdopf.solver.master.supply_voltages import (
     propose_supply_voltages,
 )
 from tdopf.solver.master.tolerance_gap import is_marginal_violation, is_violation_within_mismatch, tighten_diagnosis
+from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.power_base import STANDARD_BASE_MVA, convert_to_base
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
@@ -76,7 +77,10 @@ class Diagnosis:
             self._is_started, self._first_dispatch = True, self.dispatch
             self._failing_names = list(compress(iterate.attachment.feeder_names, failure.is_failing))
             exemptions = iterate.exemptions
-            self._execute_search(self._diagnose_failure)
+            if not self._shortage and has_feeder_without_power_flow(iterate):
+                self._execute_search(self._diagnose_collapse)
+            if not self.verdict:
+                self._execute_search(self._diagnose_failure)
             if self._shortage and not self.feasible_point and iterate.exemptions is exemptions:
                 self._exempt_remaining_feeders()
             if iterate.exemptions is not exemptions:  # The case has changed, so its next failure gets a new diagnosis.
@@ -243,6 +247,11 @@ class Diagnosis:
                     return
                 verdict = verdict._replace(error=InfeasibleError(f"infeasible: {limits.description}", {"": limits}))
         self._iterate, self.verdict = iterate, verdict  # The amounts need the same base and options.
+
+
+def has_feeder_without_power_flow(iterate: CoupledIterate) -> bool:
+    """A feeder whose standalone solves all diverge reports an excess of every kind."""
+    return bool((iterate.replies[:, Reply.UNAVOIDABLE_KINDS] == 0b111).any())
 
 
 def _convert_to_standard_base(own: CoupledIterate, shortage: ShortagePolicy | None) -> CoupledIterate:
