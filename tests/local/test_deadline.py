@@ -218,3 +218,19 @@ def test_security_outranks_the_plan_and_the_plan_outranks_the_cost():
 
     ranks = [rank(9, 60), rank(7), rank(8), rank(5, 0, 3), rank(6, 60, 1), rank(1, 60, 0, 5)]
     assert ranks == sorted(ranks)
+
+
+@pytest.mark.parametrize("plan_iteration", [0.5, 100])
+def test_queued_case_waits_only_for_an_incumbent(secure_ramped_grid, plan_iteration):
+    grid, forecast, steps = (
+        secure_ramped_grid,
+        parse_rows(secure_ramped_grid, PEAK),
+        StepSeconds(plan_iteration=plan_iteration),
+    )
+    with LocalSolver(grid, 1) as solver:
+        first = solve_until_deadline(solver, forecast, 1, steps)
+        for preemption_seconds in range(0, 100, 9):
+            timed = solve_until_deadline(solver, forecast, 2000, steps, preemption_seconds=preemption_seconds)
+            assert timed.seconds <= max(first.seconds, preemption_seconds + STEPS.screening + STEPS.verification)
+            assert verify_result(grid, forecast, timed.files).passed
+            assert_says_what_it_lacks(timed)

@@ -137,12 +137,15 @@ def solve_until_deadline(
     steps=StepSeconds(),
     start_count=0,
     intercept_iteration=lambda *_: None,
+    preemption_seconds=None,
 ):
     """Solve from the state of the ``LocalSolver``, which stays as it is. The outcome may be after the deadline."""
 
     async def execute_timed_case():
         state = resolve_initial_state(solver.index, solver.initial_state) if solver.initial_state else None
         identity, budget = CaseIdentity("", FORECAST_DIGEST, None), TimeBudget(0.0, deadline_seconds, start_count)
+        if preemption_seconds is not None:
+            asyncio.get_running_loop().call_later(preemption_seconds, budget.preemption.set)
         outcome = await execute_case(executor, solver.index, forecast, state, identity, solver.plan_state, budget)
         return TimedOutcome(outcome, asyncio.get_running_loop().time(), executor.solve_count, executor.late_plan)
 

@@ -99,12 +99,12 @@ class Incumbent(Generic[Result_co]):
         return min(summaries, key=lambda each: rank_result(summaries[each], fewest_count), default=None)
 
     async def wait_for_cutoff(self) -> None:
-        """Return when there is a verified candidate, and only the time to publish it is left."""
+        """Return when there is a verified candidate, and the case is preempted or has only the time to publish it."""
         budget = self._budget
-        await asyncio.sleep(budget.get_seconds_until(budget.spare_end_time))
+        await budget.wait_until_or_preempted(budget.spare_end_time)
         verification = asyncio.create_task(self._verify_in_background())
         try:
-            await asyncio.sleep(budget.get_seconds_until(budget.cutoff_time))
+            await budget.wait_until_or_preempted(budget.cutoff_time)
             await self._has_result.wait()
         finally:
             verification.cancel()

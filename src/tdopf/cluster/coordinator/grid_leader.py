@@ -23,9 +23,11 @@ from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableErr
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
-from tdopf.model.case_status import CaseStatus
+from tdopf.model.case_status import CaseKind, CaseStatus
+from tdopf.results.look_ahead.time_budget import compute_queue_timeout
 from tdopf.results.warm_starts import COLD_START
 
 logger = logging.getLogger(__name__)
@@ -109,17 +111,21 @@ class _GridLeader:
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return
         runner = CaseRunner(self._services, self._create_owner(grid, case), self._inputs, grid, case)
-        await run_until_first_completes(runner.finish_case(), self._wait_until_abandoned(case, change_count))
+        await run_until_first_completes(
+            runner.finish_case(), self._wait_until_abandoned(case, change_count, runner.preemption)
+        )
         self._services.background.start(self._advance_mark())
 
-    async def _wait_until_abandoned(self, case: CaseRecord, change_count: int) -> None:
-        """Return when ``case`` has missed its deadline or has been withdrawn."""
+    async def _wait_until_abandoned(self, case: CaseRecord, change_count: int, preemption: asyncio.Event) -> None:
+        """Return when ``case`` has missed its deadline or has been withdrawn. Set ``preemption`` for a queued one."""
         while True:
             await self._catalog.wait_for_change(case.grid, change_count, _BUSY_POLL_SECONDS)
             change_count = self._catalog.get_change_count(case.grid)
             with suppress(EtcdError):
-                next_case = transitions.select_next_case(await self._catalog.get_grid(self._grid_id))
+                next_case = transitions.select_next_case(grid := await self._catalog.get_grid(self._grid_id))
                 if next_case and next_case.case_id == case.case_id:
+                    if any(_has_waited_too_long(each) for each in grid.pending if each.case_id != case.case_id):
+                        preemption.set()
                     continue
                 if (await self._catalog.get_case(self._grid_id, case.case_id)).status is not CaseStatus.PUBLISHED:
                     return
@@ -128,6 +134,11 @@ class _GridLeader:
         # The catalog's periodic refresh repeats this after a failure.
         with suppress(EtcdError, StorageError, GridDeletedError):
             await self._catalog.store.advance_marks([await self._catalog.get_grid(self._grid_id)])
+
+
+def _has_waited_too_long(case: CaseRecord) -> bool:
+    age_seconds = CLUSTER_CLOCK.get_time() - case.received_at
+    return case.kind is CaseKind.FORECAST and age_seconds > compute_queue_timeout(case.deadline_seconds)
 
 
 async def _load_target(inputs: CaseInputs, grid: GridRecord) -> ReplicationTarget:

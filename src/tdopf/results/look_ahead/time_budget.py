@@ -4,7 +4,8 @@ See journal/decisions/one-deadline.md.
 """
 
 import asyncio
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from math import inf
 
 _RETURN_CHECK_FRACTION = 0.1
@@ -23,6 +24,8 @@ class TimeBudget:
     start_time: float = 0.0
     seconds: float = inf  # From ``start_time`` until the deadline.
     start_count: int = 0  # Of the case, before this start.
+    # Once it is set, another case needs the time, so the incumbent is published as soon as there is one.
+    preemption: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
     def is_limited(self) -> bool:
@@ -63,4 +66,13 @@ class TimeBudget:
         return self.get_seconds_until(self.start_time + _UNSECURED_FRACTION * self.seconds) > 0
 
     def has_spare_time(self) -> bool:
-        return self.get_seconds_until(self.spare_end_time) > 0
+        return self.get_seconds_until(self.spare_end_time) > 0 and not self.preemption.is_set()
+
+    async def wait_until_or_preempted(self, time: float) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.preemption.wait(), self.get_seconds_until(time))
+
+
+def compute_queue_timeout(deadline_seconds: float) -> float:
+    """Return for how long a case with that deadline waits for the optional work of the one before it."""
+    return _SPARE_FRACTION * deadline_seconds

@@ -68,6 +68,7 @@ class CaseRunner:
         self._case = case
         self._progress = ProgressTracker(owner, case.case_id)
         self._evidence = FeederEvidence(())
+        self.preemption = asyncio.Event()  # See ``TimeBudget``.
 
     def get_progress(self) -> Progress:
         return self._progress.get_progress()
@@ -190,7 +191,8 @@ class CaseRunner:
         if must_start_cold(case):  # Equal tables of a batch give equal results, under any fault and at any speed.
             return TimeBudget()
         remaining_seconds = min(case.received_at - CLUSTER_CLOCK.get_time(), 0.0) + case.deadline_seconds
-        return TimeBudget(asyncio.get_running_loop().time(), remaining_seconds, transitions.count_interruptions(case))
+        start_time = asyncio.get_running_loop().time()
+        return TimeBudget(start_time, remaining_seconds, transitions.count_interruptions(case), self.preemption)
 
     async def _mark_solving(self) -> tuple[BlobRef | None, InitialState | None]:
         """Record the start of the case, and return its initial state."""
