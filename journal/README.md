@@ -313,6 +313,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A plan kept the energy for a battery's whole reserve award, or for none of it](bugs/plan-keeps-whole-reserve-energy.md)
 - [The plan took a DER that had been idle at a high offer for one at a limit](bugs/plan-takes-idle-der-for-limited.md)
 - [A forecast could not energise an ungrounded single-phase secondary](bugs/closing-ungrounded-secondary-refused.md)
+- [A slow plan made the correction behind it miss its deadline](bugs/plan-starves-queued-correction.md)
 
 ## Bugs found in 7f6e97a7
 

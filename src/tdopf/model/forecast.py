@@ -12,7 +12,7 @@ from tdopf.model.batteries import OFFER_COLUMNS, complete_offers, limit_battery_
 from tdopf.model.branch_ratings import override_ratings
 from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.capacitor_states import hold_stated_capacitors
-from tdopf.model.circuit import INTERVAL_HOURS, Loads
+from tdopf.model.circuit import INTERVAL_HOURS, Ders, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.converter_limits import check_converter_schedules
 from tdopf.model.der_bounds import advance_stored_energy, compute_der_bounds
@@ -39,7 +39,8 @@ class FeederOverrides:
     DERs; ``setting``, ``hold`` and the initial state's ``max_moves`` and ``fallback_setting`` the devices.
     ``in_service`` and ``measured_p_mw`` list the DERs and devices, and
     last the feeder. Each limit has one value. ``previous_mva``, which is [DER, (P, Q)], and
-    ``ENERGY_ORIGIN_COLUMNS`` come from the initial state. ``disconnect_islanded_feeders`` adds ``is_islanded``.
+    ``previous_floor_kwh`` and ``ENERGY_ORIGIN_COLUMNS`` come from the initial state.
+    ``disconnect_islanded_feeders`` adds ``is_islanded``.
     ``bus_voltage_pu`` and ``shed_fraction`` are the values at which the head power was measured.
     """
 
@@ -203,7 +204,9 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     columns = overrides.columns.copy()
     previous_mva = columns.pop("previous_mva", None)
     if ENERGY_ORIGIN_COLUMNS[0] in columns:
-        carried_kwh = advance_stored_energy(feeder.circuit.ders, *map(columns.pop, ENERGY_ORIGIN_COLUMNS))
+        carried_kwh = advance_stored_energy(
+            apply_previous_floors(feeder, columns), *map(columns.pop, ENERGY_ORIGIN_COLUMNS)
+        )
         columns["stored_kwh"] = override_values(carried_kwh, columns.get("stored_kwh"))
     conditions = _override_conditions(feeder, columns, settings, overrides.interval_hours)
     conditions = _hold_slow_capacitors(feeder, conditions, overrides.interval_hours)
@@ -217,6 +220,12 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
         bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in DER_BOUND_FIELDS}
         conditions = replace(conditions, **bounds)
     return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
+
+
+def apply_previous_floors(feeder: Feeder, columns: dict[str, FloatArray]) -> Ders:
+    """Return the feeder's DERs with the floors at which their last setpoints stop."""
+    ders = feeder.circuit.ders
+    return replace(ders, reserve_kwh=np.fmax(ders.reserve_kwh, columns.get("previous_floor_kwh", np.nan)))
 
 
 def find_stopped_ders(feeder: Feeder, overrides: FeederOverrides) -> BoolArray:

@@ -323,6 +323,7 @@ DERS = ResultTable(
         ResultColumn(
             "stored_kwh", float, "kWh", "The energy or usable fuel at the interval's start, if any.", is_optional=True
         ),
+        ResultColumn("min_stored_kwh", float, "kWh", "The floor, if the forecast gives one.", is_optional=True),
         ResultColumn("energised", bool, "", "False if it is out of service or de-energised.", is_optional=True),
     ),
     key=("feeder", "element"),

@@ -8,7 +8,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.model.circuit import DerKind, Ders
 from tdopf.model.der_bounds import advance_stored_energy, find_energy_limited
-from tdopf.model.forecast import ENERGY_ORIGIN_COLUMNS, override_values
+from tdopf.model.forecast import ENERGY_ORIGIN_COLUMNS, apply_previous_floors, override_values
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.power_flow import solve_power_flow
@@ -50,7 +50,7 @@ def estimate_der_outputs(feeder: Feeder, conditions: FeederConditions, columns: 
     p_min_kw, p_max_kw = conditions.der_p_min_kw, conditions.der_p_max_kw
     p_kw = override_values(np.where(is_pv, p_max_kw, 0.0), previous_kw).clip(p_min_kw, p_max_kw)
     if ENERGY_ORIGIN_COLUMNS[0] in columns:
-        is_running = _find_running_units(feeder.circuit.ders, conditions.der_stored_kwh, columns)
+        is_running = _find_running_units(apply_previous_floors(feeder, columns), conditions.der_stored_kwh, columns)
         p_kw = np.where(is_running & (p_min_kw < p_max_kw), previous_kw, p_kw)
     measured_kw = 1e3 * columns["measured_p_mw"][:der_count]
     if feeder.topology:

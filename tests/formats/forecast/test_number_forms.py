@@ -59,7 +59,18 @@ def test_duration_in_another_column_is_refused(index):
 
 
 @pytest.mark.parametrize(
-    "name", ["offset", "Minutes", "minutes_ahead", "offset_hours", "lead_time", "Horizon (min)", "time offset s"]
+    "name",
+    [
+        "offset",
+        "Minutes",
+        "minutes_ahead",
+        "offset_hours",
+        "lead_time",
+        "Horizon (min)",
+        "time offset s",
+        "t_offset",
+        "delay_min",
+    ],
 )
 def test_other_name_of_the_offset_is_refused_unless_the_table_is_stored(index, name):
     data = f"element,in_service,{name}\ngen.1,false,30\n".encode()
@@ -97,3 +108,9 @@ def test_table_that_version_4_would_misread_waits_for_the_upgrade(index, data):
 def test_cell_that_contradicts_the_delimiter_shows_no_thousands_separator(text):
     with pytest.raises(InputError, match="could mark decimals or thousands"):
         parse_forecast_table(text.encode(), "forecast")
+
+
+@pytest.mark.parametrize("name", ["dt", "interval_minutes", "hour"])
+def test_date_or_length_of_the_interval_is_ignored_with_a_warning(index, name):
+    (warning,) = parse_forecast(f"element,scale,{name}\nbus.2,1,5\n".encode(), index).warnings
+    assert name in warning

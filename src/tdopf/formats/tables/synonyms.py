@@ -62,11 +62,11 @@ _GROUP_PATTERNS = [
     ("flow_min_mw", re.compile("(?:p|flow|power)?(?:min|minimum|lower|reverse)(?:flow|limit)?(?:[km]w)?")),
     ("flow_max_mw", re.compile(".*(?:[km]w|max|maximum|upper|limit|forward)")),
 ]
-_TIME_UNITS = "s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|intervals?|periods?"
+_TIME_UNITS = "s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|intervals?|periods?|steps?"
 _OFFSET_PATTERN = re.compile(
-    "(?:time|forecast|interval|advisory|relative)?"
-    f"(?:(?:{_TIME_UNITS})?(?:offset|lead(?:time)?|horizon|(?:look)?ahead|timedelta|deltat|dt|fromnow|fromstart)s?"
-    f"(?:in)?(?:{_TIME_UNITS})?|(?:t|time)?(?:mins|minutes|hours|seconds))"
+    "(?:t|time|forecast|interval|advisory|relative)?"
+    f"(?:(?:{_TIME_UNITS})?(?:offset|lead(?:time)?|horizon|(?:look)?ahead|timedelta|deltat|elapsed|delay|fromnow|fromstart)s?"
+    f"(?:in)?(?:{_TIME_UNITS})?)|(?:t|time|forecast|relative)?(?:mins|minutes|hours|seconds)"
 )
 
 
