@@ -135,3 +135,10 @@ def test_storage_has_no_idling_loss_while_it_is_disconnected(tmp_path, element, 
         solver.solve_forecast(parse_forecast(table.encode(), solver.index), forecast_time=format_interval(0))
         files = solver.solve_forecast(None, forecast_time=format_interval(60))
     assert get_unit(files)["stored_kwh"] == pytest.approx(expected_kwh)
+
+
+def test_storage_stops_at_the_floor_of_its_setpoint_during_a_gap(tmp_path):
+    with LocalSolver(read_grid(tmp_path, BATTERY), process_count=1) as solver:
+        forecast = parse_forecast(b"feeder,element,cost_per_mwh,min_stored_kwh\nf,storage.unit,0,12\n", solver.index)
+        solver.solve_forecast(forecast, forecast_time=format_interval(0))
+        assert get_unit(solver.solve_forecast(None, forecast_time=format_interval(12)))["stored_kwh"] == 12

@@ -190,10 +190,11 @@ def test_ungrounded_single_phase_secondary_has_the_limits_of_an_import(tmp_path_
     forecast = read_rows(directory, grid, f"{opening_command.split()[1]},true")
     switched = prepare_feeder(grid.feeders[0], forecast.feeders[0], grid.header.settings).feeder
 
-    def list_limits(circuit):
-        limits = circuit.voltage_limits
-        ports = [sorted(circuit.nodes.name[port[port >= 0]].tolist()) for port in limits.port]
-        return sorted(zip(ports, limits.nominal_pu.tolist(), strict=True))
+    def get_nominal_kv(circuit):
+        nodes, limits = circuit.nodes, circuit.voltage_limits
+        ports = [tuple(sorted(nodes.name[port[port >= 0]].tolist())) for port in limits.port]
+        return dict(zip(ports, (limits.nominal_pu * nodes.base_kv[limits.port[:, 0]]).round(6).tolist(), strict=True))
 
-    assert list_limits(switched.circuit) == list_limits(imported.circuit)
-    assert [b"q.1", b"q.2"] in [port for port, _ in list_limits(switched.circuit)]
+    # Without its load, the import gives the secondary another base, and limits its first bus too.
+    expected = get_nominal_kv(imported.circuit) | ({(b"p.1", b"p.2"): 0.48} if "drop" in opening_command else {})
+    assert get_nominal_kv(switched.circuit) == expected and expected[b"q.1", b"q.2"] == 0.48

@@ -83,6 +83,7 @@ def verify_result(
         feeder, conditions = case.feeder, case.conditions
         tables = tables_by_feeder[feeder.name]
         stated_kwh = tables[DERS.name].pop("stored_kwh", None)  # Earlier results lack it.
+        tables[DERS.name].pop("min_stored_kwh", None)  # A copy of the forecast's cell, which is null for most.
         tables[DEVICES.name].pop("resume_setting", None)  # It is mostly null, and no part of the solution.
         all_rows = add_parked_rows(feeder, tables) if stated_kwh is None else tables
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)

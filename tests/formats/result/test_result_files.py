@@ -36,6 +36,7 @@ EXPECTED_COLUMNS = {
         "price_per_mwh",
         "price_per_mvarh",
         "stored_kwh",
+        "min_stored_kwh",
         "energised",
     ],
     "devices.parquet": ["feeder", "element", "setting", "held", "model_setting", "resume_setting"],
