@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.security import read_case, scale_loads
+from benchmarks.security import compute_total_cost, read_case, scale_loads
 from tdopf.model.security import OVERLOAD_THRESHOLD, SecurityPolicy
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master import security
@@ -11,6 +11,7 @@ from tdopf.solver.master.security_search import Beginning, Descent, PassResult, 
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.security import evaluate_security, solve_secured
+from tests.support.known_failures import mark_known_failure
 from tests.support.transmission_networks import create_network
 
 OPTIONS = SecurityOptions()
@@ -101,3 +102,14 @@ def test_closing_passes_price_what_a_failed_pass_has_left(monkeypatch, closing_p
     options = SolverOptions(security=SecurityOptions(coarse_pass_limit=0, closing_pass_limit=closing_pass_limit))
     solution = solve_secured(network, policy, options=options)[0].solution
     assert (evaluate_security(network, policy, solution).unpriced_excess < OVERLOAD_THRESHOLD) == is_priced
+
+
+@mark_known_failure("which outages a solve restores depends on its start")
+def test_warm_and_cold_solves_restore_the_same_outages():
+    (original, policy), warm_start = read_case("57_ieee"), None
+    for scale in (0.9, 0.95):
+        network = scale_loads(original, scale)
+        warm = solve_secured(network, policy, warm_start)[0]
+        warm_start = warm.warm_start
+    expected = compute_total_cost(network, policy, solve_secured(network, policy)[0])
+    assert compute_total_cost(network, policy, warm) == pytest.approx(expected, rel=0.01)

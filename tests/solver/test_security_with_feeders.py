@@ -6,6 +6,8 @@ from functools import partial
 import numpy as np
 import pytest
 
+from tdopf.formats.result.files import decode_table
+from tdopf.local import solve
 from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.security import SecurityPolicy
 from tdopf.results.screening import SerialScreeningPool
@@ -13,6 +15,7 @@ from tdopf.results.security import CaseScreening
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.master.security_screening import compute_tolerated_gap, screen_iterate
 from tdopf.solver.options import DEFAULT_OPTIONS, SecurityOptions, SolverOptions
+from tests.support.known_failures import mark_known_failure
 from tests.support.solved_grid import copy_small_grid
 from tests.support.solving import RecordingPool
 
@@ -95,3 +98,26 @@ def test_large_pass_with_a_small_gap_continues_at_the_barrier_of_a_warm_start(gr
     barriers = np.array([command.barrier for command, *_ in pool.exchanges])
     assert any(entry.startswith("secured:converged") for entry in result.statistics.solve_path)
     assert barriers[np.argmax(barriers < 1e-5) :].max() < 0.1
+
+
+@pytest.mark.parametrize(
+    "table_name",
+    ["buses", pytest.param("ders", marks=mark_known_failure("the feeders price the state that has the proximal term"))],
+)
+def test_prices_do_not_depend_on_the_proximal_term(grid, table_name):
+    grid = replace(grid, header=replace(grid.header, settings=replace(grid.header.settings, security=POLICY)))
+    options = SecurityOptions(exact_bus_limit=0, undamped_pass_count=-1, coarse_pass_limit=1, final_pass_limit=0)
+    undamped, damped = (
+        solve.solve_grid(
+            grid,
+            None,
+            process_count=1,
+            options=SolverOptions(security=replace(options, first_damping=weight, largest_damping=weight)),
+        )
+        for weight in (1e-9, 100.0)
+    )
+    assert b"pricing:converged" in damped["summary.json"]
+    expected, actual = (
+        decode_table(each[f"{table_name}.parquet"])["price_per_mwh"].to_numpy() for each in (undamped, damped)
+    )
+    np.testing.assert_allclose(actual, expected, rtol=0.02)
