@@ -113,3 +113,14 @@ def test_warm_and_cold_solves_restore_the_same_outages():
         warm_start = warm.warm_start
     expected = compute_total_cost(network, policy, solve_secured(network, policy)[0])
     assert compute_total_cost(network, policy, warm) == pytest.approx(expected, rel=0.01)
+
+
+def test_passes_of_a_medium_network_end_after_one_descent():
+    network, policy = read_case("118_ieee")
+    one, several = (
+        solve_secured(network, policy, options=SolverOptions(security=SecurityOptions(repeated_descent_size=size)))[0]
+        for size in (100, 150)
+    )
+    assert one.statistics.master_iterations < 0.7 * several.statistics.master_iterations
+    costs = [compute_total_cost(network, policy, each) for each in (one, several)]
+    assert costs[0] == pytest.approx(costs[1], rel=1e-3)

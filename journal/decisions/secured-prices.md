@@ -1,0 +1,42 @@
+# Prices without the proximal term
+
+**Problem.** The passes need a proximal term, whose derivative enters the multipliers. It made [prices wrong](../bugs/secured-prices-wrong-or-null.md).
+
+## Small networks
+
+One price of each of 160-164 random networks of 4-8 buses in which an outage binds, and of 46 stressed PGLib cases, against cold solves with more and less load. A price is *smooth* if both differences agree within 4%.
+
+| Variant | The six-bus case | Wrong smooth prices: random; stressed |
+|---|---|---|
+| Before | Wrong | 1; 1 |
+| A failed step keeps the rows and adds cuts, and a descent ends only at a small force | Wrong | 3; 1 |
+| Power flows to 10⁻⁹ pu | Wrong | 1; not run |
+| Every term of the gradients | Right | 0; 2 |
+| **Every term, and the cuts** | Right | 0; 0 |
+
+I first blamed a missing cut, and then noise. The trace showed an error of first order in the step, with one binding row, so the gradient itself was wrong.
+Every term made `case179_goc`'s factorizations dense, so the threshold now grows with the square of the size, to 0.001 at 500 buses.
+One price beside a kink is still outside its two differences, because the neighbouring solves end at other local optima.
+
+## Large networks
+
+Finite differences are noise at a gap of 1%. So the reference is a solve with 30 further passes and a tenth of the term, which is itself inexact. Errors are relative, at the median and the 90th percentile of the buses.
+
+| Network | With the term | The same rows without it | Iterations; further ones |
+|---|---|---|---|
+| `793_goc` | 3.9%; 21% | 1.1%; 11% | 67; 16 |
+| `1354_pegase` | 3.2%; 7.5% | 0.6%; 2.3% | 43; 19 |
+| `2000_goc` | 0.9%; 2.3% | 0.5%; 3.6% | 69; 20 |
+| `2312_goc` | 7.4%; 27% | 1.3%; 4.5% | 56; 18 |
+| `2736sp_k` | 1.1%; 5.4% | 1.1%; 5.7% | 47; 15 |
+| `2869_pegase` | 0.8%; 18% | 0.9%; 7.7% | 52; 28 |
+| `3022_goc` | 14%; 152% | 10%; 68% | 81; 50 |
+| `3120sp_k` | 2.8%; 14% | 2.4%; 12% | 84; 19 |
+
+**Decision.** A solve whose term has a derivative above 1% of the median price makes that run, and publishes its prices with the damped dispatch. Its own dispatch has left the range of its rows, so it cannot be published.
+At the usual tolerances, the run stalled along flat directions on 3 of 13 networks, so it ends at looser ones. Ending at 30 times the final barrier made two prices of `3120sp_k` null.
+
+**Cost.** 8-36 iterations and no screening, in nearly every cold solve of a large network and in a warm one with two or more corrections. `pricing_iteration_limit = 0` omits the run.
+The remaining error is that of the rows, and on large networks it is not within 2%. A result that its deadline cuts short keeps the term.
+
+**Not adopted.** A proximal term in every last descent of a large run had removed unpriced overloads. It would need this run in most warm intervals too, and [the causes](../bugs/stale-row-excuses-overloads.md) are now fixed otherwise.
