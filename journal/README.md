@@ -93,6 +93,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A plan that the dispatch can follow](decisions/followable-plan.md)
 - [Switching by a forecast equals importing the model in that state](decisions/switched-circuits.md)
 - [A feeder that no shedding can help](decisions/local-trouble.md)
+- [Prices without the proximal term](decisions/secured-prices.md)
 
 ### Models and files
 
@@ -314,6 +315,11 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The plan took a DER that had been idle at a high offer for one at a limit](bugs/plan-takes-idle-der-for-limited.md)
 - [A forecast could not energise an ungrounded single-phase secondary](bugs/closing-ungrounded-secondary-refused.md)
 - [A slow plan made the correction behind it miss its deadline](bugs/plan-starves-queued-correction.md)
+- [An outage without a power flow got no redispatch](bugs/collapsing-outage-gets-no-redispatch.md)
+- [The passes of a 200-bus grid spent their whole work limit](bugs/passes-spend-their-work-limit.md)
+- [The reactive reserve never expired](bugs/reactive-reserve-never-expires.md)
+- [Secured prices were wrong or null](bugs/secured-prices-wrong-or-null.md)
+- [Excesses after outages remained unpriced](bugs/stale-row-excuses-overloads.md)
 
 ## Bugs found in 7f6e97a7
 

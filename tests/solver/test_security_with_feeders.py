@@ -15,13 +15,13 @@ from tdopf.results.security import CaseScreening
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.master.security_screening import compute_tolerated_gap, screen_iterate
 from tdopf.solver.options import DEFAULT_OPTIONS, SecurityOptions, SolverOptions
-from tests.support.known_failures import mark_known_failure
 from tests.support.solved_grid import copy_small_grid
 from tests.support.solving import RecordingPool
 
 # Bus 10 has no generator. After the outage of one of its two branches, its load overloads the other.
 POLICY = SecurityPolicy(is_generator_selected=np.zeros(2, bool), rating_scale=0.5)
 LATE_PASSES = SecurityOptions(coarse_pass_limit=0)
+DAMPED_PASS = SecurityOptions(exact_bus_limit=0, undamped_pass_count=-1, coarse_pass_limit=1, final_pass_limit=0)
 
 
 @pytest.fixture(scope="module")
@@ -47,7 +47,9 @@ def test_ders_relieve_an_overload_through_the_bus_price(grid):
     assert secured.boundary_p_mw[is_behind].sum() < plain.boundary_p_mw[is_behind].sum() - 0.01
 
 
-@pytest.mark.parametrize("security", [SecurityOptions(), LATE_PASSES], ids=["early passes", "late passes"])
+@pytest.mark.parametrize(
+    "security", [SecurityOptions(), LATE_PASSES, DAMPED_PASS], ids=["early passes", "late passes", "pricing"]
+)
 def test_lost_feeder_state_gives_the_same_result(grid, security):
     def lose_state(lost_index, index, _):
         if index == lost_index:
@@ -100,24 +102,18 @@ def test_large_pass_with_a_small_gap_continues_at_the_barrier_of_a_warm_start(gr
     assert barriers[np.argmax(barriers < 1e-5) :].max() < 0.1
 
 
-@pytest.mark.parametrize(
-    "table_name",
-    ["buses", pytest.param("ders", marks=mark_known_failure("the feeders price the state that has the proximal term"))],
-)
-def test_prices_do_not_depend_on_the_proximal_term(grid, table_name):
+def test_prices_do_not_depend_on_the_proximal_term(grid):
     grid = replace(grid, header=replace(grid.header, settings=replace(grid.header.settings, security=POLICY)))
-    options = SecurityOptions(exact_bus_limit=0, undamped_pass_count=-1, coarse_pass_limit=1, final_pass_limit=0)
     undamped, damped = (
         solve.solve_grid(
             grid,
             None,
             process_count=1,
-            options=SolverOptions(security=replace(options, first_damping=weight, largest_damping=weight)),
+            options=SolverOptions(security=replace(DAMPED_PASS, first_damping=weight, largest_damping=weight)),
         )
         for weight in (1e-9, 100.0)
     )
     assert b"pricing:converged" in damped["summary.json"]
-    expected, actual = (
-        decode_table(each[f"{table_name}.parquet"])["price_per_mwh"].to_numpy() for each in (undamped, damped)
-    )
-    np.testing.assert_allclose(actual, expected, rtol=0.02)
+    for name in ("buses.parquet", "ders.parquet"):
+        expected, actual = (decode_table(each[name])["price_per_mwh"].to_numpy() for each in (undamped, damped))
+        np.testing.assert_allclose(actual, expected, rtol=0.02)

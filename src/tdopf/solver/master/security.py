@@ -43,6 +43,7 @@ from tdopf.solver.master.security_search import LAST_DESCENT, Descent, continue_
 from tdopf.solver.master.security_warm_start import CarriedRows, ReserveState, attach_rows
 from tdopf.solver.master.shortage import restart_run
 from tdopf.solver.options import SecurityOptions, SolverOptions
+from tdopf.solver.protocol import Action
 from tdopf.solver.transmission.constraints.outages import (
     compute_excess_prices,
 )
@@ -171,7 +172,7 @@ class SecurityPasses:
             self._priced_iterate = copy(iterate)
         except ConvergenceError:
             outcome = Outcome.FAILED
-        iterate.restore_solution(saved)
+        iterate.restore_solution(saved, Action.RESTORE_SETPOINTS if self._priced_iterate else Action.RESTORE)
         iterate.path.record_stage(PRICING, outcome)
 
     def fit_intermediate_rows(self, iterate: CoupledIterate) -> None:
