@@ -41,6 +41,9 @@ def find_impossible_moves(model: HorizonModel, p_mw: FloatArray) -> BoolArray:
     excess_mw = np.minimum(sign * beyond_mw, -sign * np.diff(planned_mw, axis=0) - model.step_mw)
     is_impossible = (excess_mw > _TOLERANCE_MW) & np.isfinite(model.reach_mw)
     is_impossible &= ~np.isin(np.arange(model.own_count), model.battery_rows)
+    # A unit that replaces it must still reach its next output.
+    next_room_mw = model.reach_mw[::-1] - sign * np.diff(planned_mw, axis=0)
+    room_mw[:, :-1, own] = np.minimum(room_mw[:, :-1, own], next_room_mw.clip(0))
     room_mw[:, 1:, own][is_impossible] = 0.0
     is_short = excess_mw.sum(axis=2, where=is_impossible) > sum_firm_room(model, room_mw)[:, 1:]
     return np.logical_or(*(is_impossible & is_short[:, :, None]))
