@@ -147,9 +147,7 @@ class _Campaign:
 
     def inject_faults(self, scenario: Scenario) -> None:
         """Inject each kind of fault once, by default in random order, on the host of a random grid's leader."""
-        injectors = list(scenario.select_faults().items())
-        if not scenario.fault_names:
-            self._generator.shuffle(injectors)
+        injectors = scenario.order_faults(self._generator)
         target_names = [name for name in _TARGET_NAMES if name in self.workloads]
         for name, inject_fault in injectors:
             audit = self.workloads[self._generator.choice(target_names)].audit

@@ -1,6 +1,7 @@
 """The faults of a campaign. Each is a context manager that takes the deployment and the host to affect."""
 
 import itertools
+import random
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -203,6 +204,7 @@ MINORITY_FAULTS: dict[str, Injector] = {
     "slow_clock": partial(shift_clock, error_seconds=-86_400.0),
 }
 # In a cluster with sites, each replaces the fault of one host with the same verb.
+ERASURE_NAMES = ("erase_host", "erase_site")
 SITE_FAULTS: dict[str, Injector] = {"isolate_site": isolate_site, "erase_site": erase_site}
 # Further faults of a minority, for a secure scenario.
 SECURE_FAULTS: dict[str, Injector] = {"kill_host": kill_host, "disturb_nodes": disturb_nodes}
@@ -223,7 +225,8 @@ class Scenario:
     has_sites: bool = False  # Five hosts are then two sites and a witness.
     # A key of SLOW_FAULTS, which is then the only fault. Its cycles take several times as long as another fault's.
     slow_resource: str | None = None
-    # Campaigns with each ``part_index`` below ``part_count`` together inject every fault once.
+    # Campaigns with each ``part_index`` below ``part_count`` together inject every fault. Each begins by erasing
+    # disks, so that the majorities of all its other faults depend on the refilled ones.
     part_index: int = 0
     part_count: int = 1
     # With any, the only workload is a closed loop on a secure grid. From 167, a plan is screened after publication.
@@ -247,4 +250,11 @@ class Scenario:
             injectors |= {site_name: SITE_FAULTS[site_name]} if is_replaced else {name: inject_fault}
         if self.fault_names:
             return {name: injectors[name] for name in self.fault_names}
-        return dict(list(injectors.items())[self.part_index :: self.part_count])
+        part_names = {*list(injectors)[self.part_index :: self.part_count], *ERASURE_NAMES}
+        return {name: inject_fault for name, inject_fault in injectors.items() if name in part_names}
+
+    def order_faults(self, generator: random.Random) -> list[tuple[str, Injector]]:
+        injectors = list(self.select_faults().items())
+        if not self.fault_names:
+            generator.shuffle(injectors)
+        return sorted(injectors, key=lambda item: self.part_count == 1 or item[0] not in ERASURE_NAMES)

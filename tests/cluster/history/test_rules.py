@@ -1,6 +1,7 @@
 """Each rule about requests accepts a correct synthetic history, and reports a violation that is planted in it."""
 
 import dataclasses
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -335,10 +336,12 @@ def test_equal_tables_of_a_batch_give_equal_results():
 
 
 @pytest.mark.parametrize("scenario", [Scenario(), Scenario(host_count=5, has_sites=True)])
-def test_parts_of_a_campaign_inject_each_fault_once_and_each_has_an_outage(scenario):
-    parts = [dataclasses.replace(scenario, part_index=index, part_count=2).select_faults() for index in range(2)]
-    assert sorted(name for part in parts for name in part) == sorted(scenario.select_faults())
-    assert all(part.keys() & MAJORITY_FAULTS.keys() for part in parts)
+def test_parts_of_a_campaign_inject_each_fault_after_an_erasure_and_each_has_an_outage(scenario):
+    parts = [dataclasses.replace(scenario, part_index=index, part_count=2) for index in range(2)]
+    first, second = ([name for name, _ in part.order_faults(random.Random(1))] for part in parts)
+    assert first[0] == second[0] and first[0].startswith("erase_")
+    assert sorted(first + second[1:]) == sorted(scenario.select_faults())
+    assert all(MAJORITY_FAULTS.keys() & names for names in (first, second))
 
 
 OPERATOR = {"token": "secret", "scope": "north", "feeder": "f1"}
