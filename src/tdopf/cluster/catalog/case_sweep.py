@@ -39,6 +39,7 @@ _MAX_PREDECESSOR_COUNT = 32  # Eight days of collections at the default interval
 _BATCH_SIZE = 1000
 _MAX_PAGE_RECORDS = 1000
 _COMMIT_TIMEOUT_SECONDS = 30.0
+_READ_TIMEOUT_SECONDS = 60.0  # A case record of directory version 5 can have hundreds of kilobytes.
 
 
 def expire_case(
@@ -129,7 +130,9 @@ class CaseSweep:
 
     async def _sweep_etcd(self, prefix: str) -> AsyncIterator[CaseRecord]:
         start, limit, is_recent = prefix, RECENT_CASE_COUNT, True
-        while items := await read_checked_range(self._etcd, Get(start, get_prefix_end(prefix), limit)):
+        while items := await read_checked_range(
+            self._etcd, Get(start, get_prefix_end(prefix), limit), timeout=_READ_TIMEOUT_SECONDS
+        ):
             cases = [json.decode(item.value, type=CaseRecord) for item in items]
             updated = self._expire_cases(cases)
             changed = [new for old, new in zip(cases, updated, strict=True) if new != old and self._is_settled(new)]

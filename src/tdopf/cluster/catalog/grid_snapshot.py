@@ -5,13 +5,14 @@ from collections.abc import Container
 from msgspec import Struct
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.checked_reads import require_intact
+from tdopf.cluster.catalog.checked_reads import read_checked_range
 from tdopf.cluster.catalog.grid_store import decode_grid
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Get
 
 _PAGE_SIZE = 1000
+_PAGE_TIMEOUT_SECONDS = 60.0  # A case record of directory version 5 can have hundreds of kilobytes.
 
 
 class GridSnapshot(Struct, frozen=True):
@@ -33,8 +34,10 @@ async def read_grid_snapshots(etcd: EtcdClient, omitted_names: Container[str] = 
             continue
         record, values = decode_grid(item), dict[str, str]()
         for start, end in keys.list_grid_ranges(record.name):
-            while items := (await etcd.get_range(Get(start, end, _PAGE_SIZE, first.revision))).items:
-                values |= {item.key: item.value.decode() for item in require_intact(items)}
+            while items := await read_checked_range(
+                etcd, Get(start, end, _PAGE_SIZE, first.revision), timeout=_PAGE_TIMEOUT_SECONDS
+            ):
+                values |= {item.key: item.value.decode() for item in items}
                 start = items[-1].key + "\0"
         grids.append(GridSnapshot(record, values))
     return tuple(grids)
