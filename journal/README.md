@@ -193,6 +193,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The secure day on many machines](measurements/secure-day-on-many-machines.md)
 - [Six ranges of the secure day, and its gain over 791859b1](measurements/secure-day-final.md)
 - [The secure day with one deadline](measurements/one-deadline.md)
+- [A rolling upgrade from b9ffad89](measurements/upgrade-from-b9ffad89.md)
 
 ## Bugs found in b9ffad89
 
@@ -320,6 +321,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The reactive reserve never expired](bugs/reactive-reserve-never-expires.md)
 - [Secured prices were wrong or null](bugs/secured-prices-wrong-or-null.md)
 - [Excesses after outages remained unpriced](bugs/stale-row-excuses-overloads.md)
+- [After the split of the partition campaigns, no fault followed a disk's refill](bugs/no-fault-after-a-refill.md)
 
 ## Bugs found in 7f6e97a7
 

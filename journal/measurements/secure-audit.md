@@ -56,8 +56,8 @@ No record had a violation of these rules, once two mistakes in the new checks we
 
 ## The halves of the partition campaigns
 
-With seed 1, the whole campaign erased a host's disks first, and seven faults followed. Since the split, the erasure is the last fault of its half, so no majority in CI depends on the
-refilled disks during a further fault. The two plain runs below have that sequence. CI is unchanged: the one run with the erasure first in its half was stopped unfinished, so that order is not known to be robust.
+With seed 1, the whole campaign erased a host's disks first, and seven faults followed. The split made the erasure the last fault of its half, so no majority in CI depended on the
+refilled disks during a further fault. The two plain runs below have that sequence, and [each half now has it](../bugs/no-fault-after-a-refill.md).
 
 ## Results
 
