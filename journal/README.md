@@ -322,6 +322,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Secured prices were wrong or null](bugs/secured-prices-wrong-or-null.md)
 - [Excesses after outages remained unpriced](bugs/stale-row-excuses-overloads.md)
 - [After the split of the partition campaigns, no fault followed a disk's refill](bugs/no-fault-after-a-refill.md)
+- [One operator's voltage limit excluded every operator's rows](bugs/voltage-window-excludes-all-operators.md)
 
 ## Bugs found in 7f6e97a7
 

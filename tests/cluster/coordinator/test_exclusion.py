@@ -62,7 +62,14 @@ def test_feeder_that_only_resists_the_cause_is_not_blamed():
 
     violations = {"a": create_limits(14376, 646), "b": create_limits(0.9499992, 0.95), "": create_limits(9, 0)}
     violations |= {"c": create_limits(0.9499, 0.95, False), "d": create_limits(0.8, 0.95)}
-    assert FeederEvidence("abcd").find_causes(InfeasibleError("feeder b", violations)) == blame("c", "ad")
+    causes = FeederEvidence("abcd").find_causes(InfeasibleError("feeder b", violations))
+    assert causes == blame("c", "ad")._replace(involved=frozenset("b"))
+
+
+@pytest.mark.parametrize(("contributors", "expected"), [("abc", "bc"), ("bc", "c"), ("c", "")])
+def test_feeder_with_a_small_excess_is_excluded_before_all_are(contributors, expected):
+    record = MergeRecord(tuple(map(create_contribution, contributors)))
+    assert list_merged(select_contributions(record, "", blame("", "a")._replace(involved=frozenset("b")))) == expected
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ class Causes(NamedTuple):
     certain: frozenset[str] = frozenset()  # Each fails by itself.
     probable: frozenset[str] = frozenset()  # Another feeder or the network may share the blame.
     reason: str | None = None  # For their operators, in place of the general one.
+    involved: frozenset[str] = frozenset()  # They resist the others, and count if none of those contributes.
 
 
 class DistantPositionError(SolveError):
@@ -84,7 +85,8 @@ def _find_infeasible_feeders(violations: dict[str, ViolatedLimits]) -> Causes:
     certain = frozenset(name for name, limits in violations.items() if not limits.is_avoidable)
     excesses = {name: _measure_excess(limits) for name, limits in violations.items()}
     threshold = min(_SIGNIFICANT_EXCESS, _SIGNIFICANT_EXCESS_RATIO * max(excesses.values(), default=0.0))
-    return Causes(certain, frozenset(name for name, excess in excesses.items() if excess >= threshold) - certain)
+    probable = frozenset(name for name, excess in excesses.items() if excess >= threshold) - certain
+    return Causes(certain, probable, involved=frozenset(violations) - certain - probable)
 
 
 def _measure_excess(limits: ViolatedLimits) -> float:

@@ -52,6 +52,8 @@ def select_contributions(record: MergeRecord, failure: str, causes: Causes) -> M
     if not record.merged:
         return None
     updated = record.exclude_feeders(dict.fromkeys(blamed, causes.reason or _OWN_REASON))
+    if updated.merged == record.merged:
+        updated = updated.exclude_feeders(dict.fromkeys(causes.involved, _OWN_REASON))
     if updated.merged == record.merged or len(record.failures) >= _MAX_SELECTIVE_EXCLUSIONS:
         updated = updated.exclude_all(_COMMON_REASON)
     excluded = {each.feeder for each in record.merged} - {each.feeder for each in updated.merged}
