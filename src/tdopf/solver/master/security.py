@@ -168,7 +168,9 @@ class SecurityPasses:
         try:
             _continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
             run_options = replace(run.options, iteration_limit=options.pricing_iteration_limit, restoration_limit=0)
-            follow_central_path(iterate, run_options, run.observe, is_interrupted=_has_settled_prices)
+            follow_central_path(
+                iterate, run_options, run.observe, is_interrupted=partial(_has_settled_prices, iterate.iteration_count)
+            )
             self._priced_iterate = copy(iterate)
         except ConvergenceError:
             outcome = Outcome.FAILED
@@ -388,13 +390,15 @@ def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrie
     iterate.screen_limits()
 
 
-def _has_settled_prices(iterate: CoupledIterate) -> bool:
+def _has_settled_prices(first_iteration: int, iterate: CoupledIterate) -> bool:
     """Along flat directions, a run can take many further steps that change no price."""
-    options, residuals = iterate.options, iterate.residuals
+    options, residuals = iterate.options.security, iterate.residuals
+    is_late = 2 * (iterate.iteration_count - first_iteration) >= options.pricing_iteration_limit
+    factor = options.late_pricing_factor if is_late else 1.0
     return (
-        iterate.barrier <= options.security.pricing_barrier_ratio * iterate.compute_final_barrier()
-        and residuals.largest_primal <= options.security.pricing_primal_tolerance
-        and residuals.dual <= options.security.pricing_dual_tolerance * iterate.weights.cost
+        iterate.barrier <= factor * options.pricing_barrier_ratio * iterate.compute_final_barrier()
+        and residuals.largest_primal <= factor * options.pricing_primal_tolerance
+        and residuals.dual <= options.pricing_dual_tolerance * iterate.weights.cost
     )
 
 
