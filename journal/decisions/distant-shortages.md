@@ -35,10 +35,24 @@ Three had undervoltages 0.04-0.08 beyond their emergency limits that their ample
 
 The estimate itself takes 0.3-0.5 s on that network. With nine buses at their upper limit, it finds rises of 0.045-0.08 pu at five buses of 0.96-1.00 pu. No full-scale day and no secure day was compared.
 
+## A supply voltage above 1 pu
+
+The supply voltage was 1 pu unless the network could certainly give more, so a feeder that met its limit only above 1 pu lost that protection in a shortage.
+It is now 1.05 pu unless the network can certainly give only less.
+
+| Option | Breaches among seeds 8100-8136 with the fixed bus | Among 8200-8222 without | Shed MW of 60 cases, seeds 7000-7029 | Outcome |
+|---|---|---|---|---|
+| Before | 5 | 2 | 120.0 | |
+| 1.05 pu in every rule that uses the nominal voltage | 1 | 0 | 124.1 | It took seed 8314 beyond an upper emergency limit |
+| **1.05 pu as the estimate's target** | 1 | 1 | 121.0 | Chosen |
+| Every bus of a short island counts as short | | | | It cured seed 29, but none of ten breaches among seeds 7000-7033, and deepened four |
+
+The iterations of those 60 cases did not change. No large network was compared.
+
 ## Open
 
 - **A small generator between the feeder and the pocket** takes the pocket's whole gradient while it regulates, so the feeder does not count as exposed: seed 29, by 0.044 pu.
 - Seeds 49 and 140 end at another local minimum without any short bus, 0.014 and 0.019 pu deeper. They do so without the fixed bus too.
-- **A feeder that meets its limit only above 1 pu** is protected down to its excess at 1 pu. The benchmark's own rule compares with the ample case, so with `--fixed-bus` it still lists 35 of the 120 unseen seeds, against 40.
+- **A feeder whose ample case is above the supply voltage** can still get a deeper excess: seeds 8136 and 8222.
 - The bound is that of the feeder by itself, also where a neighbour's normal limit would hold the bus lower without the shortage. Seed 194 then sheds 0.45 MW instead of none, as it does without the fixed bus.
 - `excesses_bounded` can still fail to converge, and is then rejected.

@@ -34,3 +34,4 @@ It accepts an emergency excess that the idle feeder avoids at 1 pu only if the f
 | Parallel tap changers must move | Let each have a ratio stage although their windings share ports | They stayed held: a stage must be equivalent to one element's tap, and parallel ones circulate a current. Moving them together needs a new kind of device |
 | An overload beyond its emergency limit rises to hold a normal limit | Bound it by its least value at the highest ordinary bus voltage | Its test passed, but one service transformer then caused a redispatch of 41 MW, which `test_small_overload_does_not_redispatch_the_region` forbids. The two rules conflict unless the bound gives way to generation costs and not to normal limits |
 | A feeder sheds 4.6 kW without a shortage, at seed 1032 | Start `without_shedding` at a barrier of 1, or with ten times its cost weight | The same result in both |
+| A shortage lowers taps, and their move limits delay the recovery | Hold every device in a run that may shed load | On one small grid, the next interval had 0.950 instead of 0.941 pu, but each interval of the shortage shed up to 93 kW more. It would also stop a tap that relieves an undervoltage |

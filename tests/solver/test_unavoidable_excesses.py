@@ -108,10 +108,7 @@ def solve_pocket_case(directory, seed, has_fixed_bus=False, **settings):
     return find_worst_row(files, "voltage_min")["value"]
 
 
-ABOVE_NOMINAL_SEED = pytest.param(28, marks=mark_known_failure("the bound is the feeder's excess at 1 pu"))
-
-
-@pytest.mark.parametrize("seed", [100003, 100008, 100025, 100035, 100052, 100077, ABOVE_NOMINAL_SEED])
+@pytest.mark.parametrize("seed", [100003, 100008, 100025, 100035, 100052, 100077, 28])
 def test_distant_congestion_does_not_deepen_an_undervoltage(tmp_path, seed):
     """The weak feeder is two to five branches from the pocket, whose load would fall with all voltages."""
     ordinary_pu = solve_pocket_case(tmp_path / "ample", seed, is_short=False)

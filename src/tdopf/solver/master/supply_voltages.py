@@ -149,7 +149,7 @@ def _find_deepened_feeders(iterate: CoupledIterate, supply: FloatArray) -> BoolA
 
 
 def _estimate_supply_voltages(iterate: CoupledIterate, is_short: BoolArray) -> FloatArray:
-    """Return the nominal voltage for each feeder, unless the network can certainly give more, or certainly less.
+    """Return the highest ordinary voltage for each feeder, unless the network can certainly give only less.
 
     All voltages of an island can rise together until a bus or a feeder's window limits them, and none by more than
     the largest headroom of a bus whose generator can regulate it. A voltage drop is no shortage, so a bus that is not
@@ -175,7 +175,7 @@ def _estimate_supply_voltages(iterate: CoupledIterate, is_short: BoolArray) -> F
     np.minimum.at(free_fall := voltage - buses.voltage_min_pu, bus_index, voltage[bus_index] - window_min)
     certain = voltage + reduce_by_island(np.minimum, 1.0, free_rise, energised)
     possible = voltage + reduce_by_island(np.maximum, -1.0, headroom, model.generator_bus[has_free_q].astype(np.int64))
-    supply = np.clip(_NOMINAL_PU, certain, np.maximum(certain, possible))
+    supply = np.clip(OrdinaryVoltages().highest, certain, np.maximum(certain, possible))
     lowest = voltage - reduce_by_island(np.minimum, 1.0, (voltage - buses.voltage_min_pu).clip(0), energised)
     high = bus_index[is_high & ~is_outweighed]
     supply[high] = np.maximum(supply.clip(max=_NOMINAL_PU), lowest)[high]
