@@ -8,6 +8,7 @@ from tdopf.local.solve import LocalSolver
 from tdopf.local.verify import verify_result
 from tdopf.model.plan import PlanFailure, PlanFailureCause
 from tdopf.results.look_ahead import planner
+from tdopf.solver.interface import InfeasibleError
 from testbed.grids import write_grid_directory
 from testbed.service import format_interval
 from tests.support.two_bus_grid import CASE, parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
@@ -245,3 +246,50 @@ def test_slow_unit_covers_what_a_battery_cannot_export(tmp_path):
     rows = lambda index: [f",bus.2,{102.5 if index > 4 else 99}", "f,storage.b,,20"]  # noqa: E731
     results = run_closed_loop(grid, "p_mw,cost_per_mwh", rows, 6)
     assert read_column(results[5], "generators", "p_mw")[1] == pytest.approx(1.85, abs=0.1)
+
+
+@pytest.mark.parametrize(("bus_mw", "feeder_mw"), [(102, 2), (98, 6)], ids=["falling feeder", "rising feeder"])
+def test_ramp_suffices_whichever_way_a_feeder_moves(tmp_path, bus_mw, feeder_mw):
+    commands = "Edit Line.trunk length=0.03"
+    grid = read_feeder_grid(tmp_path, commands, kw=4000, fields="mpc.gen(3, 9) = 0;", ramps="gen.2,1")
+    rows = lambda index: [f",bus.2,{bus_mw if index > 5 else 90}", f"f,load.a,{feeder_mw if index > 5 else 4}"]  # noqa: E731
+    assert read_column(run_closed_loop(grid, "p_mw", rows, 7)[5], "generators", "p_mw")[1] == pytest.approx(3, abs=0.05)
+
+
+def test_plan_curtails_no_more_than_its_feeder_can_import(tmp_path):
+    commands = "New PVSystem.roof bus1=a kv=12.47 kva=2200 pmpp=2000"
+    grid = read_feeder_grid(tmp_path, commands, amps=90, kw=3000, ramps="gen.1,2")
+    results = run_closed_loop(grid, "p_mw", lambda index: [f",bus.2,{80 if index > 5 else 90}"], 7)
+    assert read_column(results[5], "generators", "p_mw")[0] == pytest.approx(84, abs=0.15)
+
+
+def list_failed_intervals(grid, scales):
+    failed = []
+    with LocalSolver(grid, 1) as solver:
+        for index in range(len(scales)):
+            rows = "".join(f"\n{5 * offset},bus.*,{scale}" for offset, scale in enumerate(scales[index:]))
+            try:
+                solver.solve_forecast(
+                    parse_rows(grid, f"offset_minutes,element,scale{rows}"), forecast_time=format_interval(index)
+                )
+            except InfeasibleError:
+                failed.append(index)
+    return failed
+
+
+def test_plan_without_a_shortage_policy_gives_up_no_earlier_interval_for_a_surplus(tmp_path):
+    fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 150; mpc.gen(2, 9) = 20; mpc.gen(3, 9) = 0;"
+    grid = read_two_bus_grid(tmp_path, fields, {"generator_ramps": "element,ramp_mw\ngen.1,2"})
+    assert min(list_failed_intervals(grid, (1, 1.03, 1.06, 1.09, 1.09, 0.8, 0.8, 0.8))) == 5
+
+
+def test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns(tmp_path):
+    fields = """
+    mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 1.05 0.95; 2 2 40 4 0 0 1 1 0 138 1 1.05 0.95;
+        3 2 100 10 0 0 1 1 0 138 1 1.05 0.95];
+    mpc.gen = [1 0 0 60 -60 1 100 1 130 0; 2 0 0 60 -60 1 100 1 80 0; 3 0 0 60 -60 1 100 1 10 0];
+    mpc.branch = [1 2 0.01 0.06 0 0 0 0 0 0 1; 2 3 0.01 0.06 0 0 0 0 0 0 1; 1 3 0.01 0.06 0 0 0 0 0 0 1];
+    mpc.gencost = [2 0 0 3 0.02 10 0; 2 0 0 3 0.02 30 0; 2 0 0 3 0.02 80 0];
+    """
+    grid = read_two_bus_grid(tmp_path, fields, {"generator_ramps": "element,ramp_mw\ngen.*,5\ngen.2,2"}, shortage={})
+    assert list_failed_intervals(grid, (0.887, 0.898, 0.891, 0.988, 0.995, 1.058, 1.111, 1.006, 0.99)) == []

@@ -101,6 +101,9 @@ class Horizon:
     model_p_max_mw: FloatArray | None = None  # Per generator, without a forecast. None for each interval's own.
     # [interval - 1, generator]: it keeps its ramp limit even where its range could override that.
     has_strict_ramp: BoolArray | None = None
+    # [interval, generator]: the output of one that must rise as fast as it can, or NaN; see ``plan/serving.py``.
+    serving_mw: FloatArray | None = None
+    surplus_price_factor: float = 1.0  # Of the price of lost load.
     has_priced_duties: bool = False  # The feeders may exceed their normal limits, so no duty bounds a binding setpoint.
     has_margins: bool = False  # The advisory intervals allow for the errors of the plan; see ``plan/margins.py``.
 

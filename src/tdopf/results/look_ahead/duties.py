@@ -53,6 +53,21 @@ def assign_duties(
     return lowest_mw
 
 
+def limit_curtailment(
+    finder: DutyFinder,
+    intervals: Sequence[tuple[Formulation, FeederConditions]],
+    is_battery: BoolArray,
+    battery_mw: FloatArray,
+) -> FloatArray:
+    """Return the lowest MW [interval in service, DER] while the batteries are at their lowest, ``battery_mw``."""
+    fixed = [
+        (formulation, _replace_ranges(conditions, is_battery, np.array([p_mw, p_mw])))
+        for (formulation, conditions), p_mw in zip(intervals, battery_mw, strict=True)
+        if conditions.in_service
+    ]
+    return np.array(finder.find_lowest_outputs(fixed)) / 1e3
+
+
 def _replace_ranges(conditions: FeederConditions, is_battery: BoolArray, range_mw: FloatArray) -> FeederConditions:
     range_kw = np.array([conditions.der_p_min_kw, conditions.der_p_max_kw])
     range_kw[:, is_battery] = 1e3 * range_mw

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from itertools import compress
 
 import numpy as np
@@ -17,7 +16,7 @@ from tdopf.model.forecast import FeederOverrides, apply_overrides, override_valu
 from tdopf.model.grid import Feeder, FeederConditions, GridSettings
 from tdopf.model.plan import Batteries
 from tdopf.model.secondary_costs import compute_der_sizes
-from tdopf.results.look_ahead.duties import assign_duties
+from tdopf.results.look_ahead.duties import assign_duties, limit_curtailment
 from tdopf.solver.feeder.duty import DutyFinder
 from tdopf.solver.feeder.model.formulation import Formulation
 
@@ -78,29 +77,33 @@ def reduce_feeder(
     }
     rating_kva = np.where(np.isfinite(ders.rating_kva), ders.rating_kva, 1e3 * size_mva)
     q_kvar = np.clip([stack_field("der_q_min_kvar"), stack_field("der_q_max_kvar")], -rating_kva, rating_kva)
-    der_group = np.full(len(is_battery), BATTERY_GROUP, np.int64)
-    der_group[~is_battery], groups = _group_ders({name: values[:, ~is_battery] for name, values in columns.items()})
     batteries = {
         name: values[..., is_battery]
         for name, values in _list_battery_columns(feeder, binding, interval_overrides, columns).items()
     }
-    if is_battery.any():
+    # Only a ramp can leave a gap where a DER was counted on, and with priced limits the network pays for an excess.
+    has_firm_limits = settings.generator_ramp_mw is not None and not settings.emergency_limits and in_service.any()
+    can_curtail = has_firm_limits and (columns["p_min_mw"] < columns["p_max_mw"])[:, ~is_battery].any()
+    if is_battery.any() or can_curtail:
         movable = [replace(intervals[0], **{name: getattr(binding, name) for name in _DEVICE_FIELDS})]
         for (switched, _), conditions, each in zip(models[1:], intervals[1:], overrides.advisory, strict=True):
             movable.append(_move_devices(switched, conditions, each, binding, settings))
         pairs = [(formulation, each) for (_, formulation), each in zip(models, movable, strict=True)]
-        create_finder = partial(DutyFinder, is_battery, settings.emergency_limits)
+    if is_battery.any():
         indices, hours = np.flatnonzero(is_battery), np.array([each.interval_hours for each in interval_overrides])
-        lowest_mw = assign_duties(
-            create_finder(bus_voltage_pu), pairs, is_battery, Batteries(indices, indices, **batteries), hours
-        )
-        # Only a ramp can leave a gap where a battery was counted on, and with priced limits a shortage pays for export.
-        if settings.generator_ramp_mw is not None and not settings.emergency_limits and in_service.any():
+        finder = DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu)
+        lowest_mw = assign_duties(finder, pairs, is_battery, Batteries(indices, indices, **batteries), hours)
+        if has_firm_limits:
             # Losses draw the voltage up to the feeder's limit, at which the present output looks like the highest.
-            finder = create_finder(min(bus_voltage_pu, 1.0))
+            finder = DutyFinder(is_battery, None, min(bus_voltage_pu, 1.0))
             highest_kw = np.array(finder.find_highest_outputs(list(compress(pairs, in_service))))
             batteries["p_max_mw"][in_service] = np.maximum(highest_kw[:, is_battery] / 1e3, lowest_mw[in_service])
         batteries["p_min_mw"] = lowest_mw
+    if can_curtail:
+        finder = DutyFinder(~is_battery, None, bus_voltage_pu)
+        columns["p_min_mw"][in_service] = limit_curtailment(finder, pairs, is_battery, batteries["p_min_mw"])
+    der_group = np.full(len(is_battery), BATTERY_GROUP, np.int64)
+    der_group[~is_battery], groups = _group_ders({name: values[:, ~is_battery] for name, values in columns.items()})
     regulators = slice(len(feeder.circuit.regulators))
     return ReducedFeeder(
         has_regulator=bool((binding.device_setting_min < binding.device_setting_max)[regulators].any()),

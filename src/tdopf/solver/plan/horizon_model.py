@@ -31,6 +31,7 @@ from tdopf.solver.transmission.problem import MasterProblem
 # The marginal cost of moving a feeder's Q from its last value by its whole range. It stands for the feeder's limits.
 _REACTIVE_PRICE_PER_MVARH = 10.0
 _SMALLEST_SIZE_MVA = 1e-4
+_LOST_PRICE_FACTOR = 1e-3  # Of the price of lost load: that of a surplus in an interval that cannot be saved.
 
 
 class HorizonModel:
@@ -73,7 +74,7 @@ class HorizonModel:
         tables = [self._replace_battery_ranges(index) for index in range(self.interval_count)]
         route_mw = None if route_pu is None else self.base_mva * route_pu[:, : self.own_count]
         # The MW [(down, up), interval - 1, generator] of the ramps, and their own limits before any widening.
-        tables, self.reach_mw, self.step_mw = resolve_ramps(horizon, tables, route_mw)
+        tables, self.reach_mw, self.step_mw = resolve_ramps(horizon, tables, route_mw, self.feeders.step_error_mw)
         self.batteries = self._resolve_batteries(self._limit_batteries(tables))
         self.islands = [self._build_island(index, table) for index, table in enumerate(tables)]
 
@@ -83,6 +84,10 @@ class HorizonModel:
         lines = self.islands[0].dc_lines
         return self.generator_count + (2 * len(lines.from_index) if lines else 0)
 
+    @property
+    def has_route(self) -> bool:
+        return self._route_pu is not None
+
     def replace_horizon(self, horizon: Horizon) -> "HorizonModel":
         return HorizonModel(horizon, route_pu=self._route_pu, is_elastic=self.is_elastic, is_lost=self.is_lost)
 
@@ -90,7 +95,8 @@ class HorizonModel:
         problem, durations = MasterProblem(join_networks(self.islands), options), self.horizon.duration_hours
         problem = add_windows(problem, np.vstack(list(map(self.feeders.compute_windows, range(self.interval_count)))))
         if self.is_elastic:
-            problem = add_imbalances(problem, self.shortage.lost_load_price_per_mwh, self.is_lost)
+            factors = np.where(self.is_lost, _LOST_PRICE_FACTOR, self.horizon.surplus_price_factor)
+            problem = add_imbalances(problem, self.shortage.lost_load_price_per_mwh, factors)
         if not (chains := [chain for chain in self._build_chains() if len(chain.members)]):
             return problem
         coupling = IntervalCoupling(chains, durations / durations.mean(), problem.bus_count)
@@ -167,7 +173,7 @@ class HorizonModel:
     def _resolve_batteries(self, batteries: Batteries) -> Batteries:
         """Also widen the transmission batteries' entries of ``reach_mw``."""
         horizon, own, rows = self.horizon, self._own_batteries, self.battery_rows[0, self._own_batteries]
-        margin_mwh = compute_energy_margin(horizon, compute_rated_power(batteries))
+        margin_mwh = compute_energy_margin(horizon, compute_rated_power(batteries), self.feeders.draw_error_mw)
         floor_mwh = compute_floors(batteries, horizon.duration_hours, horizon.setpoint_hours)
         # No battery charges only for its margin.
         floor_mwh = np.minimum(floor_mwh + margin_mwh, np.maximum(floor_mwh, batteries.stored_mwh))

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import FloatArray
 from tdopf.solver.transmission.condensation import GeneratorFactors
 from tdopf.solver.transmission.constraints.catalog import Constraints, append_priced_variables
 from tdopf.solver.transmission.constraints.family import Elimination, NetworkState
@@ -16,7 +16,6 @@ from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
 # Of the price of lost load, [(P, Q), (absorbed, injected)]. Shedding is cheaper than an injection.
 _PRICE_FACTORS = np.array([[1.0, 2.0], [1.0, 4.0]])
-_LOST_PRICE_FACTOR = 1e-3  # Of the price of a surplus, in an interval that cannot be saved.
 _LARGEST_IMBALANCE_PU = 1000.0
 
 
@@ -61,11 +60,13 @@ class _ImbalanceResponses(Elimination):
         dx[variables] = -self._compliance * force
 
 
-def add_imbalances(problem: MasterProblem, lost_load_price_per_mwh: float, is_lost: BoolArray) -> MasterProblem:
-    """``is_lost`` is per interval."""
+def add_imbalances(
+    problem: MasterProblem, lost_load_price_per_mwh: float, surplus_factors: FloatArray
+) -> MasterProblem:
+    """``surplus_factors`` multiplies each interval's price of absorbed power."""
     element, network = np.flatnonzero(problem.network.buses.in_service.repeat(4)), problem.network
     price = lost_load_price_per_mwh * network.base_mva * _PRICE_FACTORS.ravel()[element % 4]
-    price[is_lost[element // (4 * problem.bus_count // len(is_lost))] & (element % 2 == 0)] *= _LOST_PRICE_FACTOR
+    price *= np.where(element % 2, 1.0, surplus_factors[element // (4 * problem.bus_count // len(surplus_factors))])
     imbalances = Imbalances(
         len(problem.formulation.lower), element, np.full(len(element), _LARGEST_IMBALANCE_PU), price
     )

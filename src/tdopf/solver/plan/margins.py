@@ -13,23 +13,38 @@ from tdopf.model.plan import Horizon
 _TOLERANCE_MW = 0.01
 _RAMP_FRACTION, _LARGEST_RAMP_FRACTION = 1e-3, 0.02
 _ENERGY_FRACTION, _LARGEST_ENERGY_FRACTION = 5e-4, 5e-3
-_DRAW_FRACTION = 0.02  # Of a change of a reduced feeder's net load, by which its draw changes further.
+# Of a change of a reduced feeder's net load. Within this range, it is like ``_STORAGE_FRACTION_RANGE``.
+_DRAW_FRACTION_RANGE = (0.005, 0.04)
+# A generator allows for this multiple of its share of that error, since most others may be at their bounds.
+_SHARE_FACTOR, _LARGEST_DRAW_RAMP_FRACTION, _LARGEST_DRAW_ENERGY_FRACTION = 10.0, 0.2, 0.05
 # Of a change of a battery's output, which also moves the voltage and so the loads. Within this range, it is the
 # fraction by which the feeder's calibrated draw differs from its nominal load.
 _STORAGE_FRACTION_RANGE = (0.01, 0.08)
 
 
-def compute_ramp_margin(horizon: Horizon, reach_mw: FloatArray) -> FloatArray:
+def estimate_draw_errors(net_load_mw: FloatArray, loss_fraction: FloatArray) -> FloatArray:
+    """Return the MW [(since the preceding interval, since the first), interval] by which the feeders' draws may err.
+
+    ``net_load_mw`` is [interval, feeder], and ``loss_fraction`` is per feeder. The errors can have either sign.
+    """
+    changes_mw = np.array([np.diff(net_load_mw, axis=0, prepend=net_load_mw[:1]), net_load_mw - net_load_mw[0]])
+    error_mw: FloatArray = abs(changes_mw) @ loss_fraction.clip(*_DRAW_FRACTION_RANGE)
+    return error_mw
+
+
+def compute_ramp_margin(horizon: Horizon, reach_mw: FloatArray, draw_error_mw: float) -> FloatArray:
     """Return the MW by which an advisory ramp is smaller than ``reach_mw``."""
-    return horizon.has_margins * np.minimum(
-        _TOLERANCE_MW + _RAMP_FRACTION * reach_mw, _LARGEST_RAMP_FRACTION * reach_mw
-    )
+    own_mw = np.minimum(_TOLERANCE_MW + _RAMP_FRACTION * reach_mw, _LARGEST_RAMP_FRACTION * reach_mw)
+    share = (_SHARE_FACTOR * reach_mw / (reach_mw[np.isfinite(reach_mw)].sum() or 1.0)).clip(max=1)
+    return horizon.has_margins * (own_mw + np.minimum(share * draw_error_mw, _LARGEST_DRAW_RAMP_FRACTION * reach_mw))
 
 
-def compute_energy_margin(horizon: Horizon, rated_mw: FloatArray) -> FloatArray:
-    """Return the MWh [interval, battery] by which an advisory floor is higher than the battery's."""
-    margin_mw = np.minimum(_TOLERANCE_MW + _ENERGY_FRACTION * rated_mw, _LARGEST_ENERGY_FRACTION * rated_mw)
-    return horizon.has_margins * np.outer(horizon.duration_hours.cumsum() - horizon.duration_hours[0], margin_mw)
+def compute_energy_margin(horizon: Horizon, rated_mw: FloatArray, draw_error_mw: FloatArray) -> FloatArray:
+    """Return the MWh [interval, battery] by which an advisory floor is higher. ``draw_error_mw`` is per interval."""
+    own_mw = np.minimum(_TOLERANCE_MW + _ENERGY_FRACTION * rated_mw, _LARGEST_ENERGY_FRACTION * rated_mw)
+    fraction = (draw_error_mw / (rated_mw.sum() or 1.0)).clip(max=_LARGEST_DRAW_ENERGY_FRACTION)
+    margin_mwh = horizon.duration_hours[:, None] * (own_mw + np.outer(fraction, rated_mw))
+    return horizon.has_margins * (margin_mwh.cumsum(axis=0) - margin_mwh[0])
 
 
 def narrow_battery_ranges(horizon: Horizon, range_mw: FloatArray, loss_fraction: FloatArray) -> FloatArray:
@@ -47,9 +62,3 @@ def narrow_battery_ranges(horizon: Horizon, range_mw: FloatArray, loss_fraction:
     margin_mw[:, 0] = 0.0
     lowest_mw, highest_mw = range_mw - margin_mw
     return np.array([np.minimum(lowest_mw, range_mw[0].clip(0)), np.maximum(highest_mw, range_mw[1].clip(max=0))])
-
-
-def compute_draw_margin(horizon: Horizon, net_load_mw: FloatArray) -> FloatArray:
-    """Return the MW to add to ``net_load_mw`` [interval, feeder]. They enlarge its change, in either direction."""
-    margin_mw: FloatArray = horizon.has_margins * _DRAW_FRACTION * (net_load_mw - net_load_mw[0])
-    return margin_mw

@@ -22,14 +22,15 @@ _ROUTE_MARGIN_FRACTION = 0.25  # Of one step's ramp.
 
 @np.errstate(invalid="ignore")
 def resolve_ramps(
-    horizon: Horizon, tables: Sequence[Generators], route_mw: FloatArray | None
+    horizon: Horizon, tables: Sequence[Generators], route_mw: FloatArray | None, draw_error_mw: FloatArray
 ) -> tuple[list[Generators], FloatArray, FloatArray]:
     """Return each interval's generators, and the MW [(down, up), interval - 1, generator] of their moves into the next.
 
     The third value has the MW [interval - 1, generator] of the ramp limits alone.
     Some schedule of each generator is strictly within both. It ramps early for a later minimum load, as far as it can.
     A maximum or a schedule takes precedence over the ramp limit, which is widened for it. A limit that cannot bind is
-    infinite. ``route_mw`` is ``HorizonModel``'s ``route_pu`` for these generators.
+    infinite. ``route_mw`` is ``HorizonModel``'s ``route_pu`` for these generators, and ``draw_error_mw``
+    is per interval.
     """
     ramp, hours = horizon.ramp_mw_per_hour, horizon.duration_hours[:-1].copy()
     has_ramp, route_mw = np.isfinite(ramp), np.empty((1, len(ramp))) if route_mw is None else route_mw
@@ -44,9 +45,10 @@ def resolve_ramps(
             hours[index - 1], np.where(tables[index - 1].in_service, np.inf, horizon.setpoint_hours)
         )
         was_fixed = highest - lowest < _FIXED_WIDTH_MW
-        step = np.where(
-            was_fixed | ~has_ramp, step, np.fmax(step - compute_ramp_margin(horizon, step), SMALLEST_REACH_MW)
-        )
+        serving_mw = np.full(len(ramp), np.nan) if horizon.serving_mw is None else horizon.serving_mw[index]
+        margin_mw = compute_ramp_margin(horizon, step, draw_error_mw[index])
+        has_margin = has_ramp & ~was_fixed & np.isnan(serving_mw)  # A move that is forced takes the whole limit.
+        step = np.where(has_margin, np.fmax(step - margin_mw, SMALLEST_REACH_MW), step)
         model_mw = table.p_max_mw if horizon.model_p_max_mw is None else horizon.model_p_max_mw
         from_lowest, from_highest = (
             compute_reachable_range(table, model_mw, np.array([origin - step, origin + step]))[0]
@@ -73,6 +75,10 @@ def resolve_ramps(
             range_mw = np.array(
                 [np.fmax(range_mw[0], center_mw - margin_mw), np.fmin(range_mw[1], center_mw + margin_mw)]
             )
+        is_at_maximum = (serving_mw >= range_mw[1]) | (was_fixed & ~np.isnan(serving_mw))
+        top_mw = np.fmin(range_mw[1], reachable_mw[1]) - interior
+        range_mw[0] = np.where(is_at_maximum, np.fmax(range_mw[0], top_mw), range_mw[0])
+        reach[0] = np.where(~np.isnan(serving_mw) & ~is_at_maximum & ~is_forced.any(axis=0), interior - step, reach[0])
         range_mw = np.where(has_ramp & table.in_service, range_mw, own_mw)
         p_min_mw, p_max_mw = np.where(range_mw == own_mw, [table.p_min_mw, table.p_max_mw], range_mw)
         tables[index] = extend_reactive_ranges(table, replace(table, p_min_mw=p_min_mw, p_max_mw=p_max_mw))

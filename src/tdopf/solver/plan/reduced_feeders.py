@@ -10,7 +10,7 @@ import numpy as np
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.plan import FeederCalibration, Horizon
 from tdopf.model.transmission import Buses
-from tdopf.solver.plan.margins import compute_draw_margin
+from tdopf.solver.plan.margins import estimate_draw_errors
 
 _GAIN_RANGE = (0.85, 1.15)  # A ratio of a DER's price to its bus's that is outside it is due to a limit, not to losses.
 _SMALLEST_PRICE_PER_MWH = 5.0  # At a smaller bus price, the secondary costs distort that ratio.
@@ -49,9 +49,9 @@ class ReducedFeeders:
             loss_mvar > 0, ratio**2, 1
         )
         available_mw = np.array([_sum_by_feeder(groups.feeder_index, each, count) for each in groups.p_max_mw])
-        margin_mw = compute_draw_margin(horizon, np.where(self.in_service, totals.load_mva.real - available_mw, 0.0))
-        # The draw with idle DERs.
-        self.load_mva: ComplexArray = self.in_service * (totals.load_mva + loss_mva + margin_mw)
+        net_load_mw = np.where(self.in_service, totals.load_mva.real - available_mw, 0.0)
+        self.step_error_mw, self.draw_error_mw = estimate_draw_errors(net_load_mw, self.loss_fraction)  # Per interval.
+        self.load_mva: ComplexArray = self.in_service * (totals.load_mva + loss_mva)  # The draw with idle DERs.
         self.q_range_mvar = self.in_service * np.array([totals.q_min_mvar, totals.q_max_mvar])
         self.q_reference_mvar = np.nan_to_num(calibration.der_q_mvar).clip(*self.q_range_mvar)
 

@@ -72,7 +72,7 @@ class Start(StrEnum):
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
     SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
     RESTRICTED = "plan_restricted"  # With stricter ramps or the energy for reserve, from the first run's dispatch.
-    REDUCED = "plan_reduced"  # Like ELASTIC, without the effort for the intervals that cannot be saved.
+    REDUCED = "plan_reduced"  # Like ELASTIC, with a lower price for a surplus that cannot be avoided.
     RELAXED = "plan_relaxed"  # Like CROSSING after failures, with small costs.
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
 
@@ -90,6 +90,12 @@ class Solution(NamedTuple):
     def get_dispatch(self) -> FloatArray:
         """Return P in per unit, [interval, row of an island's formulation]."""
         return self.model.split_rows(self.iterate.master.generation[:, 0])
+
+    def compute_outputs_and_prices(self) -> tuple[FloatArray, FloatArray]:
+        """Return the MW [interval, row of an island] of the generators, and the $/MWh [interval, bus]."""
+        solution = build_solution(self.iterate.problem, self.iterate.master, np.empty(0), np.empty(0))
+        count = self.model.interval_count
+        return solution.generator_p_mw.reshape(count, -1), solution.price_per_mwh.reshape(count, -1)
 
     def compute_unserved_power(self) -> FloatArray:
         """Return the MW that each interval sheds."""

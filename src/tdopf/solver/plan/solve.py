@@ -12,7 +12,7 @@ from tdopf.solver.interface import ConvergenceError, IterationReport, SolveError
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.path import Outcome, SolvePath
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
-from tdopf.solver.plan import crossing
+from tdopf.solver.plan import crossing, serving
 from tdopf.solver.plan.battery_reserve import cover_shortfalls
 from tdopf.solver.plan.crossing import CrossingState, PlannedInterval, Target
 from tdopf.solver.plan.horizon_model import HorizonModel
@@ -40,6 +40,7 @@ PLAN_OPTIONS = replace(
     direction_limit=3,
     restoration_limit=1,
 )
+_SERVING_ATTEMPT_COUNT = 3
 _LOST_LOAD_FRACTION = 0.01  # An interval with an imbalance of this part of its load cannot be saved.
 
 
@@ -97,6 +98,7 @@ class _PlanSolve:
         try:
             for solution in find_solutions():  # noqa: B007
                 pass
+            solution = solution and self._serve_all_load(solution)
             solution = solution and self._omit_lost_intervals(solution)
             solution = solution and self._restrict_ramps(solution)
             solution = solution and self._restrict_reserves(solution)
@@ -170,6 +172,23 @@ class _PlanSolve:
                 return second
         return first
 
+    def _serve_all_load(self, first: Solution) -> Solution:
+        """Return a solution that sheds no load which a binding interval would serve, or else ``first``."""
+        solution: Solution | None = first
+        for attempt in range(_SERVING_ATTEMPT_COUNT + 1):
+            if not solution:
+                break
+            model, values = solution.model, solution.compute_outputs_and_prices()
+            if model.has_route or not (is_withheld := serving.find_withholding_intervals(model, *values)).any():
+                return solution
+            # Without a policy, any shed load loses its interval, so none is worth arranging.
+            if is_withheld[0] or not self._horizon.shortage or attempt == _SERVING_ATTEMPT_COUNT:
+                break
+            model = HorizonModel(serving.require_serving(model, *values))
+            solution = self._execute_run(Start.RESTRICTED, model, solution.get_dispatch())
+        model = HorizonModel(serving.lower_surplus_price(self._horizon), is_elastic=True)
+        return self._execute_run(Start.REDUCED, model) or first
+
     def _omit_lost_intervals(self, first: Solution) -> Solution:
         """A smaller imbalance saves no interval, so nothing is spent on one that is far beyond the plan's errors."""
         model = first.model
@@ -178,7 +197,7 @@ class _PlanSolve:
         is_lost[0] = False
         if not is_lost.any():
             return first
-        return self._execute_run(Start.REDUCED, HorizonModel(self._horizon, is_elastic=True, is_lost=is_lost)) or first
+        return self._execute_run(Start.REDUCED, HorizonModel(model.horizon, is_elastic=True, is_lost=is_lost)) or first
 
     def _restrict_ramps(self, first: Solution) -> Solution:
         """Return a solution that keeps the ramp limits on which ``first`` depends, or else ``first``."""

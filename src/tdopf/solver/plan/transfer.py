@@ -178,7 +178,7 @@ def _compute_battery_bounds(model: HorizonModel, planned_mw: FloatArray, headroo
     bound_mw = np.maximum(bound_mw, planned_mw[0])
     # The margin alone, as in a plan that only sells all the energy, needs no bound.
     own_mwh = np.minimum(horizon.batteries.floor_mwh[0], batteries.stored_mwh)
-    own_mwh += compute_energy_margin(horizon, compute_rated_power(batteries))[-1]
+    own_mwh += compute_energy_margin(horizon, compute_rated_power(batteries), model.feeders.draw_error_mw)[-1]
     return np.where((required_mwh > own_mwh) & (bound_mw < batteries.p_max_mw[0]), bound_mw, np.inf)
 
 
