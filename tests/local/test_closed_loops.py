@@ -14,7 +14,7 @@ def test_look_ahead_meets_its_targets(tmp_path, seed):
     assert comparison.planned.largest_price < 1.05 * 5100
 
 
-@mark_known_failure("a plan counts on later shedding or losses to absorb a surplus", AssertionError)
+@mark_known_failure("a plan counts on a withheld battery or on losses to avoid a surplus", AssertionError)
 @pytest.mark.parametrize("seed", [1337, 1487])
 def test_no_interval_is_lost_to_a_surplus(tmp_path, seed):
     assert compare_loops(create_scenario(seed, tmp_path)).list_misses() == []

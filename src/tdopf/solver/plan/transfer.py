@@ -194,4 +194,5 @@ def _compute_range_margins(
     fraction = (sum_firm_room(model, room_mw)[::-1, 1:].min(axis=1) / total_mw).clip(max=_RAMP_MARGIN_FRACTION)
     present_mw = np.delete(room_mw[:, 0], np.flatnonzero(is_priced), axis=1).sum(axis=1)
     fraction = np.where(present_mw > _SMALLEST_HEADROOM_FRACTION * total_mw, fraction, _RAMP_MARGIN_FRACTION)
-    return np.where(is_priced, fraction[:, None], _RAMP_MARGIN_FRACTION) * reach_mw
+    margin_mw = np.where(is_priced, fraction[:, None], _RAMP_MARGIN_FRACTION) * reach_mw
+    return np.maximum(margin_mw, SMALLEST_REACH_MW)  # A range beside the generator's own bound keeps an interior.
