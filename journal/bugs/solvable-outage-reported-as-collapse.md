@@ -12,7 +12,7 @@
 | Beside a capacitor, more Q can lower a voltage, so switching moves away from the solution | Up to 20 controlled buses, a linear model ranks every combination of the modes of five, and the best four are solved |
 
 **Tests.** `tests/solver/test_outage_statuses.py` compares each status with MINPACK's solutions for every combination of modes. `benchmarks.security statuses` is its sweep.
-On unseen seeds, 0 of 16,885 outages without capacitors disagree (6 before), and 3 of 14,638 with them.
+On unseen seeds, 0 of 16,885 outages without capacitors disagree (6 before), and 3 of 14,638 with them. A last sweep had 1 of 12,471.
 
 **Open.** In those three, a capacitor cancels all the reactance between two generators' buses. `test_outage_is_solved_beside_generators_that_no_reactance_separates` is an expected failure.
 

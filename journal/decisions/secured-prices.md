@@ -16,7 +16,10 @@ One price of each of 160-164 random networks of 4-8 buses in which an outage bin
 
 I first blamed a missing cut, and then noise. The trace showed an error of first order in the step, with one binding row, so the gradient itself was wrong.
 Every term made `case179_goc`'s factorizations dense, so the threshold now grows with the square of the size, to 0.001 at 500 buses.
-One price beside a kink is still outside its two differences, because the neighbouring solves end at other local optima.
+One price beside a kink is still outside its two differences.
+
+On unseen seeds, all 117 prices of networks without series capacitors are within 2%, and 108 of 110 with them. The other two are 5% and 9% off: one ends with a failed pass,
+and the other's descents do not settle. `test_price_is_right_where_the_descents_do_not_settle` is an expected failure.
 
 ## Large networks
 
@@ -34,9 +37,10 @@ Finite differences are noise at a gap of 1%. So the reference is a solve with 30
 | `3120sp_k` | 2.8%; 14% | 2.4%; 12% | 84; 19 |
 
 **Decision.** A solve whose term has a derivative above 1% of the median price makes that run, and publishes its prices with the damped dispatch. Its own dispatch has left the range of its rows, so it cannot be published.
-At the usual tolerances, the run stalled along flat directions on 3 of 13 networks, so it ends at looser ones. Ending at 30 times the final barrier made two prices of `3120sp_k` null.
+At the usual tolerances, the run stalled along flat directions on 3 of 13 networks, so it ends at looser ones. Ending at 30 times the final barrier made two prices of `3120sp_k` null, so it does that only after 30 iterations.
+The feeders keep that run's state for their own prices.
 
-**Cost.** 8-36 iterations and no screening, in nearly every cold solve of a large network and in a warm one with two or more corrections. `pricing_iteration_limit = 0` omits the run.
+**Cost.** 8-33 iterations and no screening, in nearly every cold solve of a large network and in a warm one with two or more corrections. `pricing_iteration_limit = 0` omits the run.
 The remaining error is that of the rows, and on large networks it is not within 2%. A result that its deadline cuts short keeps the term.
 
-**Not adopted.** A proximal term in every last descent of a large run had removed unpriced overloads. It would need this run in most warm intervals too, and [the causes](../bugs/stale-row-excuses-overloads.md) are now fixed otherwise.
+**Not adopted.** A proximal term in every last descent of a large run had removed unpriced overloads in one trial, and was not measured again. It would need this run in most warm intervals too, and [the causes](../bugs/stale-row-excuses-overloads.md) are now fixed otherwise.

@@ -11,6 +11,7 @@ from tdopf.solver.options import SecurityOptions, SolverOptions
 from testbed.random_transmission import draw_network
 from testbed.secured_prices import compare_prices
 from testbed.security import solve_secured
+from tests.support.known_failures import mark_known_failure
 from tests.support.transmission_networks import create_network
 
 
@@ -49,3 +50,9 @@ def test_prices_of_a_damped_solution_are_those_without_its_proximal_term():
     np.testing.assert_array_equal(damped.solution.generator_q_mvar, unpriced.solution.generator_q_mvar)
     np.testing.assert_allclose(damped.solution.price_per_mwh, expected, rtol=1e-3)
     assert not np.allclose(unpriced.solution.price_per_mwh, expected, rtol=PRICE_TARGET)
+
+
+@mark_known_failure("the descents reach their pass limit beside the optimum")
+def test_price_is_right_where_the_descents_do_not_settle():
+    [comparison] = compare_prices(draw_network(7001, 107), SecurityPolicy(), [2])
+    assert not comparison.is_wrong
