@@ -1,9 +1,12 @@
 """One token's backlog of views delays no other token's, and gets no other token refused."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock
 
 import pytest
 
+from tdopf.service import derived_files
 from tdopf.service.errors import HttpError
 from tdopf.service.limits import TokenQueues
 from tdopf.service.permissions import PRINCIPAL, create_principal
@@ -30,3 +33,22 @@ def test_backlog_of_one_token_takes_only_its_own_turns():
         assert len(started) == 11
 
     asyncio.run(run_requests())
+
+
+def test_shared_derived_file_does_not_wait_in_another_tokens_queue(monkeypatch):
+    queues, file_names = TokenQueues("views", max_pending_count=10, turn_count=1), []
+    monkeypatch.setattr(derived_files, "derive_file", lambda name, *_: file_names.append(name) or b"table")
+
+    async def run_requests(executor):
+        cache = derived_files.DerivedFileCache(None, AsyncMock(), queues, executor)
+        cache.load_sources = AsyncMock(return_value=(None, None, {}))
+        PRINCIPAL.set(create_principal("busy", ["read"]))
+        async with queues.take_turn():
+            queued = asyncio.create_task(cache.read_file("case", "branches"))
+            await asyncio.sleep(0)
+            PRINCIPAL.set(create_principal("other", ["read"]))
+            assert await asyncio.wait_for(cache.read_file("case", "branches"), 60) == b"table"
+        assert await queued == b"table" and file_names == ["branches"]
+
+    with ThreadPoolExecutor(1) as executor:
+        asyncio.run(run_requests(executor))

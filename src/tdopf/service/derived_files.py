@@ -1,6 +1,7 @@
 """Computes a result's derived files on first request, and caches them."""
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from concurrent.futures import Executor
 
 from async_lru import alru_cache
 
@@ -11,17 +12,24 @@ from tdopf.model.result_tables import list_solution_files
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.results.derived_files import derive_file
 from tdopf.service.inputs import InputCache
+from tdopf.service.limits import TokenQueues
 from tdopf.service.result_reader import ResultReader
 
 
 class DerivedFileCache:
     def __init__(
-        self, inputs: InputCache, results: ResultReader, compute_view: Callable[..., Awaitable[bytes]]
+        self, inputs: InputCache, results: ResultReader, view_queues: TokenQueues, view_executor: Executor
     ) -> None:
         self._inputs = inputs
         self._results = results
-        self._compute_view = compute_view
-        self.read_file = alru_cache(maxsize=8)(self._derive_file)  # Of a few megabytes.
+        self._view_queues = view_queues
+        self._view_executor = view_executor
+        self._read_cached_file = alru_cache(maxsize=8)(self._derive_file)  # Of a few megabytes.
+
+    async def read_file(self, case: CaseRecord, file_name: str) -> bytes:
+        """Each request waits in its own token's queue. The computation is shared, so it waits in none."""
+        async with self._view_queues.take_turn():
+            return await self._read_cached_file(case, file_name)
 
     async def load_sources(self, case: CaseRecord) -> tuple[GridHeader, TransmissionNetwork, dict[str, bytes]]:
         """Return the header, the network with the forecast applied, and the result's transmission tables."""
@@ -32,4 +40,6 @@ class DerivedFileCache:
     async def _derive_file(self, case: CaseRecord, file_name: str) -> bytes:
         header, network, files = await self.load_sources(case)
         files[LIMITS_FILE] = await self._results.read_small_file(case, LIMITS_FILE)
-        return await self._compute_view(derive_file, file_name, header, network, files)
+        return await asyncio.get_running_loop().run_in_executor(
+            self._view_executor, derive_file, file_name, header, network, files
+        )

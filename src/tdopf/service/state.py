@@ -87,7 +87,6 @@ class Gateway:
         self.long_polls = LongPolls(self.catalog, self.admission.scheduler, self.settings.max_long_polls)
         self.download_bytes = Quota("max_download_bytes", self.settings.max_download_bytes)
         self.results = ResultReader(self.catalog, context.blobs, self.download_bytes)
-        self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
         self._comparison_queues = TokenQueues("pending comparisons", _MAX_COMPARISONS, _COMPARISON_TURNS_PER_TOKEN)
         self._running_comparisons = asyncio.Semaphore(_MAX_COMPARISONS)
         self._view_queues = TokenQueues(
@@ -97,6 +96,7 @@ class Gateway:
             partial(Quota, "CSV downloads of the token", _MAX_PENDING_VIEWS)
         )
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
+        self.derived_files = DerivedFileCache(self.inputs, self.results, self._view_queues, self._view_executor)
 
     @contextmanager
     def reserve_validation(self, grid: str) -> Iterator[None]:
