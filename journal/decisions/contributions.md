@@ -85,7 +85,8 @@ On the second, a tap followed the wider limits from 1.006 to 0.925 and stopped t
 
 **Still open.** Contributed loads and switch states can move a tap as far (`test_contributed_loads_do_not_fail_a_later_interval`). Checking every contributor on the leader would take three minutes at full scale,
 so it needs the workers. It would also bound a device by the region's forecast where the operator's is probably the true one. The check also ends after a tenth of the deadline, or about 110 such feeders at 90 s.
-Excluding the unchecked ones would drop true ratings in every interval, so the result warns instead. `[emergency_limits]` publish the later intervals as degraded while the tap returns.
+Excluding the unchecked ones would drop true ratings in every interval, so the result warns instead. A [bus voltage](../bugs/wider-limit-strands-bus-voltage.md) is not checked either.
+[Four further ways](../bugs/return-check-misses-holds-and-emergency-limits.md) to strand a tap are.
 
 ## Checks of limit rows
 

@@ -5,20 +5,22 @@ See journal/decisions/contributions.md.
 """
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.model.arrays import FloatArray
+from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions, GridSettings
 from tdopf.model.switching import build_whole_feeder
-from tdopf.results.feeder_case import list_case_states
+from tdopf.results.feeder_case import list_case_states, prepare_feeder
 from tdopf.results.lifecycle import CompiledFeeder, LoadedFeeder
 from tdopf.solver.interface import IterationReport, SolveError
 from tdopf.solver.master.diagnosis import is_feasible
@@ -28,6 +30,7 @@ from tdopf.solver.serial_pool import SerialPool
 
 _SETTING_TOLERANCE = 1e-9
 _VOLTAGE_TOLERANCE_PU = 1e-4
+_SAMPLED_VOLTAGE_COUNT = 5
 _SUPPLY_CASE = """
 function mpc = supply
 mpc.version = '2';
@@ -45,7 +48,7 @@ VoltageRange = tuple[float, float]
 class DeviceReturn(NamedTuple):
     # Positions at which the region's own limits hold. The case's must stay within one interval's moves of them.
     fallback_setting: FloatArray | None = None
-    must_exclude: bool = False  # The operator has stated positions that are too far from any of those.
+    must_exclude: bool = False  # The operator's positions or holds would leave a device too far from any of those.
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +59,17 @@ class _StandaloneProblem:
     settings: GridSettings
     voltage_range: VoltageRange
     observe: Callable[[IterationReport], None]
+
+    def fix_voltage(self, voltage_pu: float) -> "_StandaloneProblem":
+        voltage_pu = min(max(voltage_pu, self.voltage_range[0]), self.voltage_range[1])
+        return replace(self, voltage_range=(voltage_pu - _VOLTAGE_TOLERANCE_PU, voltage_pu + _VOLTAGE_TOLERANCE_PU))
+
+    def scale_moves(self, factor: float) -> "_StandaloneProblem":
+        """Multiply the move limits by ``factor``, rounding up."""
+        taps, capacitors = (
+            ceil(factor * each) for each in (self.settings.max_tap_moves, self.settings.max_capacitor_moves)
+        )
+        return replace(self, settings=replace(self.settings, max_tap_moves=taps, max_capacitor_moves=capacitors))
 
     def is_feasible(self, overrides: FeederOverrides) -> bool:
         """Devices that can move are continuous."""
@@ -73,7 +87,12 @@ class _StandaloneProblem:
         return None
 
     def _open_pool(self, overrides: FeederOverrides) -> tuple[SerialPool, LoadedFeeder]:
-        (feeder := LoadedFeeder(self.model)).begin_case(overrides, self.settings, None)
+        """Emergency limits are hard here, since a bus voltage that the network cannot give may make them so."""
+        settings = replace(self.settings, emergency_limits=None)
+        (feeder := LoadedFeeder(self.model)).begin_case(overrides, settings, None)
+        if limits := self.settings.emergency_limits:
+            conditions = prepare_feeder(self.model.feeder, overrides, settings).conditions
+            feeder.solver.begin_case(_widen_limits(conditions, limits), None)
         return SerialPool([feeder.solver]), feeder
 
 
@@ -101,25 +120,61 @@ def plan_device_return(
     is_unproven = is_wider or not merged.in_service or list_case_states(feeder, merged) != list_case_states(feeder, own)
     columns = {name: values for name, values in own.columns.items() if name != "max_moves"}
     later = replace(own, columns=columns | {"setting": origin})
+    lowest, highest = conditions.device_setting_min, conditions.device_setting_max
+    own_bounds = apply_overrides(whole, later, settings)
+    is_movable_later = own_bounds.device_setting_min < own_bounds.device_setting_max
+    is_released = ~is_movable_later & (lowest < highest)
+    is_held = is_wider and not is_stated and bool((is_movable_later & (merged.columns.get("hold", 0) == 1)).any())
+
+    def plan_at_voltage(problem: _StandaloneProblem) -> DeviceReturn | None:
+        """Return None if the region's limits are out of reach at that voltage with or without the rows."""
+        if is_unproven and is_released.any():  # The region holds such a device wherever this interval leaves it.
+            extremes = (later.columns | {"setting": np.where(is_released, each, origin)} for each in (lowest, highest))
+            if not all(problem.is_feasible(replace(later, columns=each)) for each in extremes):
+                return DeviceReturn(must_exclude=True) if problem.is_feasible(own) else None
+        if problem.is_feasible(replace(later, columns=later.columns | {"hold": np.ones(len(origin))})):
+            return DeviceReturn()
+        # A held device's distance grows with the load, and an exclusion helps only while the moves still cover it.
+        if is_held and not problem.scale_moves(0.5).is_feasible(later) and problem.is_feasible(own):
+            return DeviceReturn(must_exclude=True)
+        if (setting := problem.find_setting(later)) is not None:
+            return DeviceReturn(setting if is_unproven else None)
+        # The moves of this interval can cover the first half of the distance.
+        setting = problem.scale_moves(2).find_setting(later)
+        if setting is not None and merged.in_service:
+            limited = replace(merged, columns=merged.columns | {"fallback_setting": setting})
+            if _reaches_fallback(whole, limited, settings) and problem.find_setting(limited) is not None:
+                return DeviceReturn(setting)
+        return DeviceReturn(must_exclude=True) if is_stated and problem.is_feasible(own) else None
+
     with _SOLVER_LOCK:
-        model = CompiledFeeder(feeder)
-        for voltage_range in _list_voltage_ranges(last_voltage_pu if is_unproven else np.nan, voltage_limits):
-            problem = _StandaloneProblem(model, settings, voltage_range, observe)
-            if problem.is_feasible(replace(later, columns=later.columns | {"hold": np.ones(len(origin))})):
-                return DeviceReturn()
-            if (setting := problem.find_setting(later)) is not None:
-                return DeviceReturn(setting if is_unproven else None)
-            # The moves of this interval can cover the first half of the distance.
-            taps, capacitors = 2 * settings.max_tap_moves, 2 * settings.max_capacitor_moves
-            doubled = replace(settings, max_tap_moves=taps, max_capacitor_moves=capacitors)
-            setting = replace(problem, settings=doubled).find_setting(later)
-            if setting is not None and merged.in_service:
-                limited = replace(merged, columns=merged.columns | {"fallback_setting": setting})
-                if _reaches_fallback(whole, limited, settings) and problem.find_setting(limited) is not None:
-                    return DeviceReturn(setting)
-            if is_stated and problem.is_feasible(own):
-                return DeviceReturn(must_exclude=True)
-    return DeviceReturn()
+        problem = _StandaloneProblem(CompiledFeeder(feeder), settings, voltage_limits, observe)
+        outcome = None
+        # The network has had the last voltage, but may be unable to give the bus every one within its limits.
+        if is_unproven and not np.isnan(last_voltage_pu):
+            outcome = plan_at_voltage(problem.fix_voltage(last_voltage_pu))
+        elif is_unproven and (is_stated or is_released.any()):
+            for voltage_pu in np.linspace(*voltage_limits, _SAMPLED_VOLTAGE_COUNT).tolist():
+                sampled = plan_at_voltage(problem.fix_voltage(voltage_pu))
+                if sampled and sampled.must_exclude:
+                    return sampled
+                if sampled and sampled.fallback_setting is not None:
+                    outcome = outcome or sampled
+        return outcome or plan_at_voltage(problem) or DeviceReturn()
+
+
+def _widen_limits(conditions: FeederConditions, limits: EmergencyLimits) -> FeederConditions:
+    margin_pu, by_port = conditions.voltage_margin_pu, conditions.port_voltage_limits_pu
+    lower, upper = limits.voltage_min_pu - margin_pu, limits.voltage_max_pu + margin_pu
+    if by_port is not None:
+        by_port = np.array([np.minimum(by_port[0], lower), np.maximum(by_port[1], upper)])
+    return replace(
+        conditions,
+        voltage_min_pu=min(conditions.voltage_min_pu, lower),
+        voltage_max_pu=max(conditions.voltage_max_pu, upper),
+        port_voltage_limits_pu=by_port,
+        ampacity_scale=conditions.ampacity_scale * limits.rating_scale,
+    )
 
 
 def _has_wider_limits(conditions: FeederConditions, own: FeederConditions) -> bool:
@@ -128,14 +183,6 @@ def _has_wider_limits(conditions: FeederConditions, own: FeederConditions) -> bo
         each.ampacity_scale * (1.0 if each.rating_scale is None else each.rating_scale) for each in (conditions, own)
     )
     return bool((lower < own_lower).any() or (upper > own_upper).any() or np.any(scale > own_scale))
-
-
-def _list_voltage_ranges(last_voltage_pu: float, limits: VoltageRange) -> Iterator[VoltageRange]:
-    """The network has had the last voltage, but may be unable to give the bus every one within its ``limits``."""
-    if not np.isnan(last_voltage_pu):
-        voltage_pu = min(max(last_voltage_pu, limits[0]), limits[1])
-        yield voltage_pu - _VOLTAGE_TOLERANCE_PU, voltage_pu + _VOLTAGE_TOLERANCE_PU
-    yield limits
 
 
 def _reaches_fallback(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> bool:

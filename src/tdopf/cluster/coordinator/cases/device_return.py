@@ -40,8 +40,6 @@ async def limit_device_positions(
     settings, indices = header.settings, {name: index for index, name in enumerate(header.feeder_names)}
     if not (case.contribution_count and case.contributions and settings.optimize_discrete_controls):
         return forecast, state
-    if settings.emergency_limits:  # The later intervals are then published as degraded.
-        return forecast, state
     seconds = budget.get_seconds_until(budget.return_check_end_time)
     end_time, pending, distant = time.monotonic() + seconds, list[str](), list[str]()
     fallback_settings: dict[tuple[str, str], float] = {}
@@ -83,7 +81,7 @@ async def limit_device_positions(
                 del pending[0]
     if distant:
         listed = ", ".join(distant[:_LISTED_NAME_COUNT] + ["..."] * (len(distant) > _LISTED_NAME_COUNT))
-        message = f"the region's own limits are beyond the move limits from the stated positions of {listed}"
+        message = f"the region's own limits are beyond the move limits from the contributed positions of {listed}"
         raise DistantPositionError(message, frozenset(distant))
     if pending:
         warning = (
