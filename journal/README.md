@@ -323,6 +323,10 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Excesses after outages remained unpriced](bugs/stale-row-excuses-overloads.md)
 - [After the split of the partition campaigns, no fault followed a disk's refill](bugs/no-fault-after-a-refill.md)
 - [One operator's voltage limit excluded every operator's rows](bugs/voltage-window-excludes-all-operators.md)
+- [Mistaken rows in several feeders made a forecast miss its deadline](bugs/mistaken-feeders-miss-deadline.md)
+- [Four kinds of contribution still left a tap out of reach](bugs/return-check-misses-holds-and-emergency-limits.md)
+- [A result's branches waited in another token's queue](bugs/shared-view-waits-in-other-queue.md)
+- [An operator's wider limit moves a bus voltage out of reach (open)](bugs/wider-limit-strands-bus-voltage.md)
 
 ## Bugs found in 7f6e97a7
 

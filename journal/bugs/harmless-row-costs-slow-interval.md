@@ -11,4 +11,4 @@ After a slow forecast or none, rows that stalled the solve were never excluded.
 
 **Test.** `test_stall_excludes_only_rows_that_change_their_feeder` in `tests/cluster/coordinator/test_exclusion.py`.
 
-**Cost.** Rows that slow a solve without stalling their own feeder are not excluded.
+**Cost.** Rows that slow a solve without stalling their own feeder were not excluded, until a [new timeout](mistaken-feeders-miss-deadline.md) was added.

@@ -42,5 +42,6 @@ beside it, only order work within this case: neither cancels required work.
 | The feeder with the largest residual in the last 40 iterations | Built first. It blamed an innocent feeder in a cold run that converged 30 iterations later |
 | **The feeder with the largest residual in three quarters of all iterations**, once 40 have brought no lower barrier | It named the right feeder from iteration 55 of 654, and from 81 of 490, and none in that cold run |
 
+That rule alone [missed several mistaken feeders](../bugs/mistaken-feeders-miss-deadline.md), so the share is now that of a few feeders together, and a timeout backs it up.
 Rows that leave their feeder's values unchanged are never excluded for a stall. An exclusion restarts the case, since a worker cannot change one feeder's table within an attempt.
 So rows that do fail a case still cost it the time to find that out: a failed solve, or for a stall at least a quarter of the time.

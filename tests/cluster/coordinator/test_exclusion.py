@@ -13,7 +13,7 @@ from tdopf.cluster.catalog.contributions import MAX_TIMES_PER_FEEDER, MergeRecor
 from tdopf.cluster.catalog.records import Contribution
 from tdopf.cluster.catalog.transitions import count_interruptions, mark_restarted, mark_solving
 from tdopf.cluster.coordinator.cases.evidence import Causes, FeederEvidence
-from tdopf.cluster.coordinator.cases.exclusion import select_contributions
+from tdopf.cluster.coordinator.cases.exclusion import TIMEOUT_FAILURE, has_attempt_timed_out, select_contributions
 from tdopf.cluster.inputs.contributions import find_named_feeders
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.interface import InfeasibleError
@@ -21,7 +21,7 @@ from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import start_cluster
 from testbed.patching import patch_nodes
 from testbed.service import format_interval, write_grid
-from tests.support.contribution_faults import STALL_FILE, install_stalling_feeder
+from tests.support.contribution_faults import ENDLESS_FILE, STALL_FILE, install_stalling_feeder
 
 
 def create_contribution(feeder, minute=0):
@@ -72,21 +72,57 @@ def test_feeder_with_a_small_excess_is_excluded_before_all_are(contributors, exp
     assert list_merged(select_contributions(record, "", blame("", "a")._replace(involved=frozenset("b")))) == expected
 
 
+def create_evidence(iteration_count, feeder_indices, barrier_factor=0.9, residual=0.1):
+    evidence = FeederEvidence("abcdefghijkl")
+    for iteration, index in zip(range(iteration_count), cycle(feeder_indices)):
+        details = SimpleNamespace(worst_feeder_index=index, worst_feeder_residual=residual)
+        evidence.record_iteration(SimpleNamespace(barrier=barrier_factor**iteration, details=details))
+    return evidence
+
+
 @pytest.mark.parametrize(
     ("barrier_factor", "feeder_indices", "residual", "expected"),
-    [(1, [1], 0.1, "b"), (0.9, [1], 0.1, None), (1, [0, 1], 0.1, None), (1, [1], 1e-6, None)],
-    ids=["stall", "progress", "several feeders", "master"],
+    [(1, [1], 0.1, "b"), (0.9, [1], 0.1, ""), (1, [0, 1], 0.1, "ab"), (1, range(12), 0.1, ""), (1, [1], 1e-6, "")],
+    ids=["stall", "progress", "several feeders", "all feeders", "master"],
 )
 def test_only_a_feeder_whose_own_residual_stalls_the_solve_obstructs_it(
     barrier_factor, feeder_indices, residual, expected
 ):
-    evidence = FeederEvidence("ab")
-    for iteration, index in zip(range(60), cycle(feeder_indices)):
-        details = SimpleNamespace(worst_feeder_index=index, worst_feeder_residual=residual)
-        evidence.record_iteration(SimpleNamespace(barrier=barrier_factor**iteration, details=details))
-    assert evidence.find_obstructing_feeder() == expected
+    evidence = create_evidence(60, feeder_indices, barrier_factor, residual)
+    assert evidence.find_obstructing_feeders() == set(expected)
     evidence.record_solution([])
-    assert evidence.find_obstructing_feeder() is None
+    assert not evidence.find_obstructing_feeders()
+
+
+@pytest.mark.parametrize(
+    ("previous_seconds", "iteration_count", "feeder_indices", "expected_seconds"),
+    [
+        (10, 30, [0, 1, 2], 50),
+        (10, 30, [3], 75),
+        (20, 0, [], 60),
+        (60, 20, [0], None),
+        (95, 200, [0], 50),
+        (None, 200, [0], 50),
+        (None, 30, [0], None),
+    ],
+    ids=["changed feeders", "other feeders", "no iteration", "slow hosts", "slow plan", "first", "cold start"],
+)
+def test_attempt_times_out_only_while_another_would_meet_the_deadline(
+    previous_seconds, iteration_count, feeder_indices, expected_seconds
+):
+    previous = previous_seconds and SimpleNamespace(
+        received_at=0.0, restarted_at=None, finished_at=previous_seconds, master_iterations=20
+    )
+    evidence = create_evidence(iteration_count, feeder_indices)
+    timeouts = (each for each in range(100) if has_attempt_timed_out(previous, each, 100, evidence, frozenset("abc")))
+    assert next(timeouts, None) == expected_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timeout cannot tell hard intervals from slow rows")
+def test_hard_interval_is_not_restarted_for_slightly_changed_rows():
+    """Every feeder has contributed, and the interval would take 60 s of 100 with or without those rows."""
+    previous = SimpleNamespace(received_at=0.0, restarted_at=None, finished_at=10.0, master_iterations=20)
+    assert not has_attempt_timed_out(previous, 55, 100, create_evidence(110, range(12)), frozenset("abcdefghijkl"))
 
 
 def test_feeders_are_found_in_reasons_and_in_problems():
@@ -141,6 +177,17 @@ def test_stall_excludes_only_rows_that_change_their_feeder(client, tmp_path, swi
     reply = client.list_contributions(grid, "latest")
     assert [each.status for each in reply.contributions] == [status, "merged"]
     assert len(reply.failures) == (status == "excluded")
+
+
+def test_case_whose_attempt_times_out_is_published_without_its_contributions(client, tmp_path, switch_directory):
+    grid = client.add_grid(write_grid(tmp_path / "grid", "timeout")).grid.name
+    table = b"feeder,element,scale\n*,load.*,0.7\n"
+    client.contribute_rows(grid, b"feeder,element,scale\nradial,load.*,0.5\n", format_interval(0))
+    (switch_directory / ENDLESS_FILE).touch()
+    case = client.wait_for_case(client.submit_forecast(grid, table, format_interval(0), deadline=300))
+    assert case.status == "published" and client.read_forecast(grid, "latest") == table
+    reply = client.list_contributions(grid, "latest")
+    assert ([each.status for each in reply.contributions], reply.failures) == (["excluded"], (TIMEOUT_FAILURE,))
 
 
 def test_mistaken_rows_do_not_exclude_a_neighbour_that_the_region_needs(client, tmp_path):

@@ -1,7 +1,7 @@
 """What the feeders' own replies and checks show about the cause of a case that fails or stalls. No I/O."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from math import inf
 from typing import NamedTuple
 
@@ -13,11 +13,14 @@ from tdopf.results.pipeline import FeederResult, VerificationError
 from tdopf.solver.interface import InfeasibleError, IterationReport, SolveError
 
 _STALL_ITERATION_COUNT = 40  # Without a new lowest barrier. A run that converges reaches one every few iterations.
-_DOMINANT_SHARE = 0.75  # Of all iterations, in which one feeder has the largest residual,
+_DOMINANT_SHARE = 0.75  # Of all iterations, in which a few feeders have the largest residual,
+_MIN_FEEDER_SHARE = 0.1  # each of them in this part,
 _SIGNIFICANT_RESIDUAL = 1e-3  # and at least this one. Otherwise the stall is the master's.
 # A feeder that another bus voltage would relieve is a cause with this relative excess, or this part of the largest.
 _SIGNIFICANT_EXCESS, _SIGNIFICANT_EXCESS_RATIO = 0.05, 0.1
-_DISTANT_POSITION_REASON = "from the stated setting, the region's own limits cannot be reached within the move limits"
+_DISTANT_POSITION_REASON = (
+    "from the stated setting or hold, the region's own limits cannot be reached within the move limits"
+)
 
 
 class Causes(NamedTuple):
@@ -35,6 +38,14 @@ class DistantPositionError(SolveError):
         self.feeder_names = feeder_names
 
 
+class ObstructionError(SolveError):
+    """An attempt is abandoned for the rows of ``feeder_names`` or, if that is empty, for all contributions."""
+
+    def __init__(self, message: str, feeder_names: frozenset[str] = frozenset()) -> None:
+        super().__init__(message)
+        self.feeder_names = feeder_names
+
+
 class FeederEvidence:
     """The solver's thread records iterations, while the event loop reads them."""
 
@@ -44,7 +55,7 @@ class FeederEvidence:
         self._stall_count = 0  # The iterations since that barrier.
         self._failing_indices: list[int | None] = []  # Of each iteration: the feeder with the largest residual.
         self._rejected_names: frozenset[str] = frozenset()  # By the release check of the last solution.
-        self._has_solution = False
+        self.has_solution = False
 
     def record_iteration(self, report: IterationReport) -> None:
         self._stall_count = 0 if report.barrier < self._lowest_barrier else self._stall_count + 1
@@ -54,13 +65,20 @@ class FeederEvidence:
 
     def record_solution(self, results: Sequence[FeederResult]) -> None:
         self._rejected_names = frozenset(result.check.feeder for result in results if result.check.violations)
-        self._has_solution |= not self._rejected_names
+        self.has_solution |= not self._rejected_names
 
-    def find_obstructing_feeder(self) -> str | None:
-        """Return the feeder whose own residuals keep a case without any solution from making progress."""
-        return (
-            None if self._has_solution or self._stall_count < _STALL_ITERATION_COUNT else self._find_dominant_feeder()
-        )
+    @property
+    def iteration_count(self) -> int:
+        return len(self._failing_indices)
+
+    def find_obstructing_feeders(self) -> frozenset[str]:
+        """Return the feeders whose own residuals keep a case without any solution from making progress."""
+        is_stalled = not self.has_solution and self._stall_count >= _STALL_ITERATION_COUNT
+        return self._find_dominant_feeders() if is_stalled else frozenset()
+
+    def compute_residual_share(self, feeder_names: Collection[str]) -> float:
+        """Return the fraction of iterations in which one of ``feeder_names`` has the largest residual."""
+        return sum(share for name, share in self._compute_shares().items() if name in feeder_names)
 
     def find_causes(self, error: Exception) -> Causes:
         if isinstance(error, DistantPositionError):
@@ -69,15 +87,18 @@ class FeederEvidence:
             return _find_infeasible_feeders({name: limits for name, limits in error.violations.items() if name})
         if isinstance(error, VerificationError):
             return Causes(certain=self._rejected_names)
-        name = self._find_dominant_feeder() if isinstance(error, SolveError) else None
-        return Causes(probable=frozenset([name] if name else []))
+        if isinstance(error, ObstructionError):
+            return Causes(probable=error.feeder_names)
+        return Causes(probable=self._find_dominant_feeders() if isinstance(error, SolveError) else frozenset())
 
-    def _find_dominant_feeder(self) -> str | None:
+    def _find_dominant_feeders(self) -> frozenset[str]:
+        shares = {name: share for name, share in self._compute_shares().items() if share >= _MIN_FEEDER_SHARE}
+        return frozenset(shares if sum(shares.values()) >= _DOMINANT_SHARE else ())
+
+    def _compute_shares(self) -> dict[str, float]:
         indices = self._failing_indices.copy()
-        for index, count in Counter(indices).most_common(1):
-            if index is not None and count >= _DOMINANT_SHARE * len(indices):
-                return self._feeder_names[index]
-        return None
+        counts = Counter(index for index in indices if index is not None)
+        return {self._feeder_names[index]: count / len(indices) for index, count in counts.items()}
 
 
 def _find_infeasible_feeders(violations: dict[str, ViolatedLimits]) -> Causes:

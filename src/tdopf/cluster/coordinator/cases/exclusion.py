@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from contextlib import suppress
+from math import inf
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from tdopf.cluster.catalog.contributions import (
 from tdopf.cluster.catalog.errors import CaseEndedError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
-from tdopf.cluster.coordinator.cases.evidence import Causes, FeederEvidence, are_overrides_equal
+from tdopf.cluster.coordinator.cases.evidence import Causes, FeederEvidence, ObstructionError, are_overrides_equal
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.contributions import ContributionTables
 from tdopf.cluster.inputs.loader import InputLoader
@@ -24,18 +25,19 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
 from tdopf.model.errors import InputError
 from tdopf.results.look_ahead.time_budget import TimeBudget
-from tdopf.solver.interface import SolveError
 
 logger = logging.getLogger(__name__)
 
 _MAX_SELECTIVE_EXCLUSIONS = 2
 _POLL_SECONDS = 0.05
+# The bounds of the time that an attempt leaves for one without contributions, as fractions of its budget.
+_MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 0.25, 0.5
+_RESERVE_FACTOR = 2.0  # Of the estimated duration of that attempt.
+_SUSPECT_SHARE = 0.5  # With the largest residual in this part of the iterations, changed feeders get the upper bound.
+_COLD_ITERATION_COUNT = 50  # The estimate for a grid without a published forecast.
+TIMEOUT_FAILURE = "with the contributions, the case had no solution when only the time for another attempt remained"
 _OWN_REASON = "the case failed or stalled with these rows, and this feeder was among the causes"
-_COMMON_REASON = "the case failed with the contributions, and no single one was found to be the cause"
-
-
-class ObstructionError(SolveError):
-    """A feeder with a contribution has stalled the solve."""
+_COMMON_REASON = "the case failed or was too slow with the contributions, and no single one was found to be the cause"
 
 
 def select_contributions(record: MergeRecord, failure: str, causes: Causes) -> MergeRecord | None:
@@ -62,25 +64,55 @@ def select_contributions(record: MergeRecord, failure: str, causes: Causes) -> M
 
 
 async def wait_for_obstruction(
-    inputs: InputLoader, case: CaseRecord, budget: TimeBudget, evidence: FeederEvidence
+    inputs: InputLoader, case: CaseRecord, previous: CaseRecord | None, budget: TimeBudget, evidence: FeederEvidence
 ) -> None:
-    """Raise ``ObstructionError`` once the spare time has ended, if a feeder that its rows change stalls the solve."""
-    assert case.submitted_forecast
+    """Raise ``ObstructionError`` if contributed rows stall the solve, or it times out. ``previous`` is ``latest``."""
     await asyncio.sleep(budget.get_seconds_until(budget.spare_end_time))
-    unchanged_names: set[str] = set()
-    while True:
-        if (name := evidence.find_obstructing_feeder()) and name not in unchanged_names:
-            with suppress(InputError, StorageError):  # Without the region's own table, there is no other attempt.
-                index = (await inputs.load_model(case.model)).header.feeder_names.index(name)
-                tables = case.forecast, case.submitted_forecast
-                loaded = [await inputs.load_forecast(case.model, table, case.table_version) for table in tables]
-                if are_overrides_equal(*(each.forecast.feeders[index] for each in loaded)):
-                    unchanged_names.add(name)
-                elif evidence.find_obstructing_feeder() == name:
-                    raise ObstructionError(f"did not converge: the residuals of feeder {name} have stalled the solve")
-                continue
-            unchanged_names.add(name)
+    changed_names = frozenset[str]() if evidence.has_solution else await _list_changed_feeders(inputs, case)
+    while changed_names and not evidence.has_solution:
+        if has_attempt_timed_out(previous, budget.get_elapsed_seconds(), budget.seconds, evidence, changed_names):
+            raise ObstructionError(TIMEOUT_FAILURE)
+        if names := evidence.find_obstructing_feeders() & changed_names:
+            listed = ", ".join(f"feeder {name}" for name in sorted(names))
+            raise ObstructionError(f"did not converge: the residuals of {listed} have stalled the solve", names)
         await asyncio.sleep(_POLL_SECONDS)
+    await asyncio.Event().wait()
+
+
+def has_attempt_timed_out(
+    previous: CaseRecord | None,
+    elapsed_seconds: float,
+    budget_seconds: float,
+    evidence: FeederEvidence,
+    changed_names: frozenset[str],
+) -> bool:
+    """Return whether an attempt without contributions must start now, and is estimated to end before the deadline.
+
+    The estimate is the duration of ``previous`` or, if shorter, its iteration count at this attempt's rate.
+    """
+    retry_seconds, iteration_count = inf, _COLD_ITERATION_COUNT
+    if previous and previous.finished_at:
+        retry_seconds = previous.finished_at - (previous.restarted_at or previous.received_at)
+        iteration_count = previous.master_iterations or iteration_count
+    if evidence.iteration_count:
+        retry_seconds = min(retry_seconds, elapsed_seconds * iteration_count / evidence.iteration_count)
+    reserve_seconds = _MAX_RESERVE_FRACTION * budget_seconds
+    if evidence.compute_residual_share(changed_names) < _SUSPECT_SHARE:
+        needed_seconds = max(_RESERVE_FACTOR * retry_seconds, _MIN_RESERVE_FRACTION * budget_seconds)
+        reserve_seconds = min(reserve_seconds, needed_seconds)
+    return retry_seconds < budget_seconds - elapsed_seconds <= reserve_seconds
+
+
+async def _list_changed_feeders(inputs: InputLoader, case: CaseRecord) -> frozenset[str]:
+    """Return the feeders to which the contributions give other values than the region's own table does."""
+    try:
+        names = (await inputs.load_model(case.model)).header.feeder_names
+        merged = (await inputs.load_forecast(case.model, case.forecast, case.table_version)).forecast.feeders
+        own = (await inputs.load_forecast(case.model, case.own_table, case.table_version)).forecast.feeders
+    except (InputError, StorageError):  # Without the region's own table, there is no other attempt.
+        return frozenset()
+    changed = (name for index, name in enumerate(names) if not are_overrides_equal(merged[index], own[index]))
+    return await asyncio.to_thread(frozenset, changed)
 
 
 async def replace_contributions(

@@ -179,7 +179,8 @@ class CaseRunner:
 
         try:
             if case.kind is CaseKind.FORECAST and case.contribution_count:
-                obstruction = wait_for_obstruction(self._inputs, case, budget, self._evidence)
+                latest = self._grid.latest.case if self._grid.latest else None
+                obstruction = wait_for_obstruction(self._inputs, case, latest, budget, self._evidence)
                 await run_until_first_completes(solve_and_commit(), obstruction)
             else:
                 await solve_and_commit()
