@@ -4,6 +4,6 @@
 
 **Cause.** The calibrated losses were scaled linearly with the load, and the plan had no margin.
 
-**Fix.** They are quadratic, and each change of a feeder's net load is enlarged by 2%. See [the decision](../decisions/followable-plan.md).
+**Fix.** They are quadratic, and the ramps keep a margin for each change of a feeder's net load. See [the decision](../decisions/followable-plan.md).
 
 **Test.** `test_ramp_allows_for_the_later_losses_of_a_feeder` in `tests/local/test_followed_plans.py`.

@@ -293,3 +293,12 @@ def test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns(tmp_pat
     """
     grid = read_two_bus_grid(tmp_path, fields, {"generator_ramps": "element,ramp_mw\ngen.*,5\ngen.2,2"}, shortage={})
     assert list_failed_intervals(grid, (0.887, 0.898, 0.891, 0.988, 0.995, 1.058, 1.111, 1.006, 0.99)) == []
+
+
+@pytest.mark.parametrize(("amps", "expected_mw"), [(90, 84), (9000, 88)])
+def test_plan_ignores_a_load_that_its_feeder_cannot_carry(tmp_path, amps, expected_mw):
+    grid = read_feeder_grid(tmp_path, amps=amps, kw=1000, ramps="gen.1,2")
+    rows = "offset_minutes,feeder,element,p_mw,measured_p_mw\n,,gen.1,,86\n,,bus.2,90\n5,,bus.2,81\n5,f,load.a,10"
+    files = solve_rows(grid, rows)
+    assert read_column(files, "generators", "p_mw")[0] == pytest.approx(expected_mw, abs=0.1)
+    assert any("ignores the load of feeder f" in each for each in read_summary(files)["warnings"]) == (amps == 90)

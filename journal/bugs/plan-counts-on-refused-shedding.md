@@ -1,0 +1,11 @@
+# A plan counted on shedding that the binding interval refused
+
+**Found by** an independent test of the changed look-ahead, in two forms. With `[shortage]`, the plan prepared a slow unit for a peak, the peak served more load than planned, and the drop after it was lost. Without that table, the plan ramped down for a surplus and lost an earlier interval too. Neither happened without advisory rows.
+
+**Cause.** A plan shed load to get ready for a later surplus, which no binding interval does.
+
+**Fix.** `solver/plan/serving.py`. If a first run does so, further ones make the generators rise as fast as they can wherever load is shed. That leaves them unprepared, as without a plan. If that fails, or without `[shortage]`, the surplus is priced below any shedding.
+
+**Open.** The rule does not cover batteries: seed 1487 of the closed loops still loses its interval, and is an expected failure.
+
+**Tests.** `test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns` and `test_plan_without_a_shortage_policy_gives_up_no_earlier_interval_for_a_surplus` in `tests/local/test_followed_plans.py`.
