@@ -14,4 +14,45 @@ The plan was a second formulation with its own rules, no slack and no margin. Th
 | Acceptance | The terms' marginal values decide whether a harm is suspect. Only shed load and emergency excesses are then compared with a solve without them | Always comparing. The as-found day always has some excess, so every forecast would take two solves |
 
 **The ramp's margin.** In 100 closed loops, a generator with an opportunity cost missed its planned output in the harmful direction by at most 2 kW in 90% of the intervals without feeders, and 6 kW with them.
-The largest misses, of megawatts, that were traced are intended: the plan sheds load now to avoid a surplus later, and the binding interval refuses.
+The largest misses, of megawatts, that were traced came from a plan that shed load to avoid a later surplus, which the binding interval refuses. We first took that for harmless.
+[It lost intervals](../bugs/plan-counts-on-refused-shedding.md). The first margin for a feeder's draw [had a sign](../bugs/draw-margin-has-wrong-sign.md), which was wrong too.
+
+## What the closed loops changed
+
+`benchmarks.closed_loops` runs 16 intervals on three buses, with feeders, batteries, taps, starts, outages and five sets of offsets. Seeds below 400 were used in development.
+
+| Finding | Change |
+|---|---|
+| A setpoint with a flat offer missed its plan by 5% of its ramp, and the next interval had no room | A range's margin is at most the later intervals' room |
+| A battery that was short of energy spent it on an overestimated duty | It offers 240 $/MWh. That alone made its setpoint alternate between 0 and 500 kW |
+| Loads that follow the voltage draw it down to their limit, at which any present output looks like a duty | Duties use the higher voltage of the last plan. That ended the alternation |
+| A battery's swing moved its feeder's voltage and load by more than the margin | Its margin grows with the feeder's losses. A constant 4% made a battery of an almost lossless feeder sell early |
+
+## Results
+
+Stored energy is valued at the last price. At its offer, a loop that ends while a plan spreads its charging would look up to 3% dearer.
+Ipopt has exact feeders, held taps, 2% more load and 2% slower ramps. It runs only where look-ahead fails or sheds load. Loops with a later floor or minimum have no cost ratio.
+
+| Unseen loops | b9ffad89, seeds 1000-1099 | 43a15f27, seeds 1000-1499 |
+|---|---|---|
+| Intervals that fail, with look-ahead; without | 13; 51 | 70; 286 |
+| Intervals that shed load, with look-ahead; without | 11; 35 | 48; 213 |
+| Loops that fail or shed where Ipopt does not. The target is none | 3 | 2 |
+| Loops that fail or shed with Ipopt too | 12 | 63 |
+| Loops whose first lost interval is published without look-ahead. The target is none | 0 | 1 |
+| Plans dropped, of which the target is none; intervals with rejected terms | 3; 3 | 0; 21 |
+| Loops that cost over 0.1% more, of those comparable. The target is none | 8 of 63 | 14 of 272 |
+| Cost ratio: median; highest | 0.9985; 1.005 | 0.9989; 1.026 |
+| Highest price of a result that is not degraded, $/MWh | 35,734 | 5,016 |
+
+| Other measurement | Result |
+|---|---|
+| The margins' cost, on 100 unseen loops, with the first margin for the draw | 0.011% on average and at most 0.18%. Without them, 24 intervals fail and 17 shed load, instead of 20 and 14 |
+| `plan_regret`, seed 5302, before the last changes | 4.4e-7, 6.1e-9, 1.2e-8 and 1.0e-7, against 2.6e-7, 3.8e-9, 1.2e-8 and 1.1e-8 without margins |
+| Five unseen nights of the real day with 200 feeders, 81101-81105, 21:00 to 06:30, at e22c6767 | All 570 intervals are published with their plans, and none sheds load |
+| Eleven intervals from noon with 200 feeders, seed 81106, one run each on a busy machine | The same cost as b9ffad89. A forecast takes 3.9 s instead of 3.3 s, with the power flows for export and curtailment and all other changes since |
+| The secure day of `case2000_goc` at 17:30, which sheds over 30 MW, seed 7301 | Both forecasts of one run needed a second binding solve. One dropped its ranges, and the other kept its offers. An earlier rule, which compared all emergency excesses, took three solves in every forecast, and dropped the terms for noise in those |
+
+**Open.** The targets for cost and for lost intervals are missed in the loops above. The traced costs are the duty's margin of 2.5% of a battery's range, and offsets that hide when an event ends.
+Of the traced losses, one plan withheld a battery for a later surplus, and one absorbed a surplus by losses that the exact case does not reach.
+The secure day was not run at full scale, so the share of its forecasts with a second binding solve is unknown. A crossing still advances per case, not by the elapsed time.
