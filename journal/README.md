@@ -331,6 +331,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The plan's margin for a feeder's draw made a later interval infeasible](bugs/draw-margin-has-wrong-sign.md)
 - [A plan counted on shedding that the binding interval refused](bugs/plan-counts-on-refused-shedding.md)
 - [A plan curtailed more PV than its feeder can import](bugs/plan-exceeds-feeder-import-limit.md)
+- [One voltage limit still excluded every operator, if its neighbour had contributed](bugs/neighbour-row-excludes-all-operators.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -72,6 +72,14 @@ def test_feeder_with_a_small_excess_is_excluded_before_all_are(contributors, exp
     assert list_merged(select_contributions(record, "", blame("", "a")._replace(involved=frozenset("b")))) == expected
 
 
+@pytest.mark.parametrize(("second", "expected"), [(blame("", "a"), "ac"), (blame("a"), "abc")])
+def test_conflict_that_outlasts_an_exclusion_excludes_the_other_feeder(second, expected):
+    record = MergeRecord(tuple(map(create_contribution, "abc")))
+    for causes in (blame("", "a"), second):
+        record = select_contributions(record, "", causes._replace(involved=frozenset("b")))
+    assert list_merged(record) == expected
+
+
 def create_evidence(iteration_count, feeder_indices, barrier_factor=0.9, residual=0.1):
     evidence = FeederEvidence("abcdefghijkl")
     for iteration, index in zip(range(iteration_count), cycle(feeder_indices)):

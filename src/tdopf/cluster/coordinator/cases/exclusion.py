@@ -48,9 +48,10 @@ def select_contributions(record: MergeRecord, failure: str, causes: Causes) -> M
     """
     blamed, failures = causes.certain | causes.probable, (*record.failures, failure)
     if needed := blamed.intersection(record.suspended):
-        return replace(
-            record.exclude_feeders(dict.fromkeys(blamed, _OWN_REASON)).readmit_feeders(needed), failures=failures
-        )
+        # Unless such a feeder fails by itself, the conflict may be with the rows of one that resists it.
+        suspects = blamed | causes.involved if needed - causes.certain else blamed
+        updated = record.exclude_feeders(dict.fromkeys(suspects, _OWN_REASON))
+        return replace(updated.readmit_feeders(needed), failures=failures)
     if not record.merged:
         return None
     updated = record.exclude_feeders(dict.fromkeys(blamed, causes.reason or _OWN_REASON))
