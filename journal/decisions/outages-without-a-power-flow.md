@@ -60,6 +60,17 @@ The as-found day with N-1 security, reserves and interfaces, 200 feeders, no pla
 
 That cold solve of b9ffad89 ended at a failed pass. The new one includes a rejected second start of 79 iterations, and a pricing run that failed after 60, before its late tolerances existed. Nothing was run with 2,400 feeders.
 
+Warm solves without feeders or `[shortage]`: `benchmarks.security intervals --count 6 --seed 7003`. The iterations include the pricing run. No result has an unpriced excess.
+
+| Network | Median warm iterations | Mean outages without a power flow | Results with more of them than the plain optimum |
+|---|---|---|---|
+| `2853_sdet` | 20 → 82 | 24.2 → 2.3 | 0 → 0 |
+| `2869_pegase` | 29 → 59 | 0.8 → 0 | 0 → 0 |
+| `4837_goc` | 37 → 53 | 2.5 → 2.2 | 3 → 1 |
+| `5658_epigrids` | 14 → 14 | 3 → 3 | 0 → 0 |
+
+So a network whose warm solves need several passes is now markedly slower.
+
 **The price.** In an earlier version, at twice and four times the overload price:
 
 | Network | Outages without a power flow | Shed, MW |
