@@ -19,9 +19,11 @@ from tdopf.results.incumbent import rank_result
 from tdopf.results.look_ahead import planner, policy
 from tdopf.results.look_ahead.withholding import sum_shed_load
 from tdopf.solver.interface import InfeasibleError, SolveError
+from tdopf.solver.master import security
+from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.synthetic.generate import generate_grid
 from tests.solver.test_search_budget import create_holding_case
-from tests.support.two_bus_grid import parse_rows, read_two_bus_grid
+from tests.support.two_bus_grid import parse_rows, read_column, read_two_bus_grid
 from tests.support.virtual_case import FORECAST_DIGEST, StepSeconds, solve_until_deadline, spend_time
 
 STEPS = StepSeconds()
@@ -134,7 +136,8 @@ def test_case_is_secured_while_its_plan_is_late(secure_ramped_grid):
     with LocalSolver(secure_ramped_grid, 1) as solver:
         timed = solve_until_deadline(solver, forecast, 600, replace(STEPS, plan_iteration=1000))
     assert describe_result(timed) == (False, True) and timed.summary["security"] == "secure"
-    assert timed.seconds < 600 and timed.late_plan.running
+    # A successor of a lost leader still has time for the whole solve.
+    assert timed.seconds < 300 and timed.late_plan.running
 
 
 def test_plan_that_is_ready_in_time_ends_the_solve_beside_it(secure_ramped_grid):
@@ -185,6 +188,56 @@ def test_unsecured_incumbent_is_secured_before_a_slow_whole_solve(secure_ramped_
         deadline_seconds = 5 * solve_until_deadline(solver, forecast, 1, steps).seconds
         timed = solve_until_deadline(solver, forecast, deadline_seconds, steps, intercept_iteration=stall_whole_solve)
     assert timed.outcome.is_cut_short and timed.summary["security"] != "unresolved"
+
+
+LARGE_NETWORK_OPTIONS = SolverOptions(security=SecurityOptions(exact_bus_limit=0))
+
+
+def replay_after_another_forecast(grid, is_warm):
+    """Return the generators' outputs in a result that was cut short, and in its replay."""
+    with LocalSolver(grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        forecast, other = (parse_rows(grid, f"element,p_mw\nbus.2,{mw}") for mw in (150, 170))
+        if is_warm:
+            solver.solve_forecast(parse_rows(grid, "element,p_mw\nbus.2,60"))
+            solver.initial_state = None
+        original = solve_until_deadline(solver, forecast, 1)
+        solver.initial_state = None
+        solver.solve_forecast(other)
+        solver.initial_state = original.files[INITIAL_STATE_FILE]
+        replayed = solve_until_deadline(solver, forecast)
+    assert original.outcome.is_cut_short
+    return [read_column(timed.files, "generators", "p_mw") for timed in (original, replayed)]
+
+
+def test_replay_of_a_plain_start_ignores_the_rows_of_later_results(secure_ramped_grid):
+    original, replayed = replay_after_another_forecast(secure_ramped_grid, is_warm=False)
+    assert replayed == pytest.approx(original, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result does not keep the N-1 rows that it began with")
+def test_replay_of_a_warm_start_has_the_rows_of_its_original(secure_ramped_grid):
+    original, replayed = replay_after_another_forecast(secure_ramped_grid, is_warm=True)
+    assert replayed == pytest.approx(original, abs=1e-3)
+
+
+def test_required_solve_with_inaccurate_carried_rows_has_a_proximal_term(secure_ramped_grid, monkeypatch):
+    def record_damping(iterate, model, barrier):
+        dampings.append(model.damping)
+        continue_with_rows(iterate, model, barrier)
+
+    dampings, continue_with_rows = [], security._continue_with_rows
+    with LocalSolver(secure_ramped_grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        solver.solve_forecast(forecast := parse_rows(secure_ramped_grid, "element,p_mw\nbus.2,150"))
+        monkeypatch.setattr(security, "_continue_with_rows", record_damping)
+        timed = solve_until_deadline(solver, forecast, 1)
+    assert dampings[0] and verify_result(secure_ramped_grid, forecast, timed.files).passed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows whether the plan ended those starts")
+def test_case_keeps_its_plan_after_two_unrelated_interruptions(secure_ramped_grid):
+    with LocalSolver(secure_ramped_grid, 1) as solver:
+        timed = solve_until_deadline(solver, parse_rows(secure_ramped_grid, PEAK), 2000, start_count=2)
+    assert not timed.outcome.has_plan_fallback
 
 
 def test_infeasible_case_fails_after_one_solve(secure_ramped_grid):

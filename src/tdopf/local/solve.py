@@ -151,7 +151,9 @@ class _Executor:
     async def take_late_warm_start(self, replaced: bytes | None) -> None:
         return None
 
-    async def solve_case(self, case: Case, observe_point: PointObserver[_Result], *, defers_screening: bool) -> None:
+    async def solve_case(
+        self, case: Case, observe_point: PointObserver[_Result], *, defers_screening: bool, is_cold: bool = False
+    ) -> None:
         solver, case = self._solver, case.attach_screening_pool(self._solver.screening_pool)
 
         def report_solution(each: IntermediateSolution) -> None:
@@ -161,11 +163,9 @@ class _Executor:
                 raise SolveStoppedError
 
         solver.call_shards("begin_case", case.forecast.feeders)
-        control = SolveControl(defers_screening, report_solution)
+        control, warm_start = SolveControl(defers_screening, report_solution), None if is_cold else solver.warm_start
         with suppress(SolveStoppedError):
-            master = case.solve_master(
-                solver, solver.warm_start, self._observe_iteration, solver.options, None, control
-            )
+            master = case.solve_master(solver, warm_start, self._observe_iteration, solver.options, None, control)
             capture = partial(self._capture_solution, case, lambda: master)
             await observe_point(SolvePoint(None, False, master.has_deferred_screening, capture))
 

@@ -70,8 +70,10 @@ class CaseExecutor(Protocol[Result_co]):
     async def compute(self, function: Callable[[], T]) -> T:
         """Call ``function``, which may block."""
 
-    async def solve_case(self, case: Case, observe_point: PointObserver[Result_co], *, defers_screening: bool) -> None:
-        """Solve ``case`` from the last published result, or raise ``SolveError``. Solves must not overlap."""
+    async def solve_case(
+        self, case: Case, observe_point: PointObserver[Result_co], *, defers_screening: bool, is_cold: bool = False
+    ) -> None:
+        """Solve ``case`` cold or from the last published result, or raise ``SolveError``. No two may overlap."""
 
     def is_interruption(self, error: Exception) -> bool:
         """Return whether ``error`` must end this start of the case, and not only cost it its plan."""

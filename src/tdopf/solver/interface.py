@@ -90,6 +90,7 @@ class MasterResult:
     penalty: float = 0.0  # $/h, of the master's shed load and overloads. The objective omits it.
     feeder_windows_pu: FloatArray | None = None  # [(lowest, highest), feeder] bus voltage; see feeder/window.py.
     has_deferred_screening: bool = False  # ``SolveControl.defers_screening`` has omitted a screening.
+    has_plain_start: bool = False  # It has also omitted the N-1 rows of the warm start, if that had any.
 
     @cached_property
     def solution(self) -> TransmissionSolution:

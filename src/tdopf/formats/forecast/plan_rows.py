@@ -18,10 +18,11 @@ from tdopf.model.plan_terms import BATTERY_COLUMNS, DER_COLUMNS, TERM_COLUMNS, P
 
 _PLAN_ELEMENT = "plan"
 PLAN_COLUMNS = (
-    Column("look_ahead_minutes", ColumnKind.NUMBER),  # This and the next three are in the row of _PLAN_ELEMENT.
+    Column("look_ahead_minutes", ColumnKind.NUMBER),  # This and the next four are in the row of _PLAN_ELEMENT.
     Column("plan_inputs_digest"),
     Column("stop_solution_number", ColumnKind.NUMBER),
     Column("defers_screening", ColumnKind.BOOLEAN),
+    Column("has_plain_start", ColumnKind.BOOLEAN),
     *(Column(name, ColumnKind.NUMBER) for name in TERM_COLUMNS),
 )
 
@@ -31,6 +32,7 @@ class StopPoint(NamedTuple):
 
     solution_number: int | None = None  # See ``IntermediateSolution``. None is the end of the solve.
     defers_screening: bool = False  # See ``SolveControl``.
+    has_plain_start: bool = False  # See ``MasterResult``.
 
 
 def add_stop_point(table: pa.Table, stop: StopPoint) -> pa.Table:
@@ -40,6 +42,7 @@ def add_stop_point(table: pa.Table, stop: StopPoint) -> pa.Table:
     columns = {
         "stop_solution_number": pa.array(numbers, pa.float64(), mask=is_other_row | np.isnan(numbers)),
         "defers_screening": pa.array(np.full(len(table), stop.defers_screening), mask=is_other_row),
+        "has_plain_start": pa.array(np.full(len(table), stop.has_plain_start), mask=is_other_row),
     }
     table = table.drop_columns([name for name in columns if name in table.column_names])
     for name, values in columns.items():
@@ -53,7 +56,8 @@ def read_stop_point(table: pa.Table) -> StopPoint | None:
     number, defers_screening = row.get("stop_solution_number"), row.get("defers_screening")
     if number is not None and not (number >= 1 and float(number).is_integer()):
         raise InputError(f"initial state: stop_solution_number is {number:g}; expected a whole number from 1")
-    return StopPoint(number and int(number), bool(defers_screening)) if number or defers_screening else None
+    stop = StopPoint(number and int(number), bool(defers_screening), bool(row.get("has_plain_start")))
+    return stop if any(stop) else None
 
 
 def build_plan_rows(

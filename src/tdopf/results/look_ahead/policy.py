@@ -173,7 +173,10 @@ class _CaseWork(Generic[Result_co]):
 
         candidates: list[Candidate[Result_co]] = []
         self._stop_reason = _REPLAY_REASON
-        await self._executor.solve_case(self._case, observe_point, defers_screening=stop.defers_screening)
+        # The warm start of a later result has N-1 rows that a plain start did not have.
+        await self._executor.solve_case(
+            self._case, observe_point, defers_screening=stop.defers_screening, is_cold=stop.has_plain_start
+        )
         await candidates[0].verify_result()
         return candidates[0]
 
@@ -216,8 +219,9 @@ class _CaseWork(Generic[Result_co]):
         """Return the verified result with the plan, or record why there is none."""
         try:
             self._executor.start_planning()
+            end_time = self._budget.compute_plan_end_time()
             await job.reduce_feeders()
-            applied = await (self._wait_for_plan(job) if self._budget.is_limited else job.solve_plan())
+            applied = await (self._wait_for_plan(job, end_time) if self._budget.is_limited else job.solve_plan())
             try:
                 return await self._apply_plan(applied)
             except _NoTimeError:
@@ -241,7 +245,7 @@ class _CaseWork(Generic[Result_co]):
         logger.exception(PLAN_ERROR_MESSAGE, extra={"grid": self._case.header.name})
         self._has_plan_error = True
 
-    async def _wait_for_plan(self, job: PlanJob) -> AppliedPlan:
+    async def _wait_for_plan(self, job: PlanJob, end_time: float) -> AppliedPlan:
         """Once the spare time has ended, the idle workers complete what the required solve has left."""
         budget, planning = self._budget, job.start_plan()
 
@@ -252,12 +256,12 @@ class _CaseWork(Generic[Result_co]):
         if self._is_required_solve_stopped and not await wait_until(budget.spare_end_time):
             solving = asyncio.create_task(self._solve_beside_plan())
             try:
-                if not await wait_until(budget.switch_end_time):
+                if not await wait_until(end_time):
                     await solving
             finally:
                 await _cancel_tasks(solving)
             self._executor.start_planning()
-        await wait_until(budget.cutoff_time - self._first_solution_seconds)
+        await wait_until(min(end_time, budget.cutoff_time - self._first_solution_seconds))
         if not planning.done():
             raise _NoTimeError(_LATE_SOLVE_REASON)
         return planning.result()
@@ -337,10 +341,11 @@ class _CaseWork(Generic[Result_co]):
     async def _create_candidate(
         self, case: Case, solve_index: int, point: SolvePoint[Result_co]
     ) -> Candidate[Result_co]:
-        stop = StopPoint(point.number, point.has_deferred_screening)
+        solution = await point.capture_solution()
+        stop = StopPoint(point.number, point.has_deferred_screening, solution.solved.master.has_plain_start)
         is_cut_short = any(stop)
         describe = partial(self._describe_case, case, stop if is_cut_short else None)
-        return Candidate(solve_index, await point.capture_solution(), is_cut_short, describe)
+        return Candidate(solve_index, solution, is_cut_short, describe)
 
     async def _describe_case(self, case: Case, stop: StopPoint | None) -> Case:
         """Return ``case`` with warnings about what its result lacks, and the initial state that repeats it."""

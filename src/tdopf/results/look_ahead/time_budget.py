@@ -11,7 +11,7 @@ from math import inf
 _RETURN_CHECK_FRACTION = 0.1
 _UNSECURED_FRACTION = 0.1  # A whole solve that must find its N-1 limits can take eight times the required one's time.
 _SPARE_FRACTION = 0.25
-_SWITCH_FRACTION = 0.5
+_PLAN_FRACTION = 0.4  # Of the time that is left when a plan begins.
 _COMMIT_FRACTION = 0.05
 _COMMIT_SECONDS_RANGE = (0.5, 5.0)  # The incumbent is stored already, so only its manifest and its commit remain.
 _MAX_START_COUNT = 2  # If this many coordinators have not finished a case, its plan may be what ends them.
@@ -42,11 +42,6 @@ class TimeBudget:
         return self.start_time + _SPARE_FRACTION * self.seconds
 
     @property
-    def switch_end_time(self) -> float:
-        """Until then a plan that becomes ready ends the solve without it."""
-        return self.start_time + _SWITCH_FRACTION * self.seconds
-
-    @property
     def cutoff_time(self) -> float:
         """From then on the incumbent is published as soon as there is one."""
         shortest, longest = _COMMIT_SECONDS_RANGE
@@ -60,6 +55,16 @@ class TimeBudget:
 
     def get_seconds_until(self, time: float) -> float:
         return time - self.start_time - self.get_elapsed_seconds()
+
+    def compute_plan_end_time(self) -> float:
+        """Return until when a plan that begins now is awaited.
+
+        A result that waits is lost with its leader, and its warm starts have no copies. So it does not wait to the end.
+        """
+        if not self.is_limited:
+            return inf
+        elapsed_seconds = self.get_elapsed_seconds()
+        return self.start_time + elapsed_seconds + _PLAN_FRACTION * (self.seconds - elapsed_seconds)
 
     def permits_unsecured_incumbent(self) -> bool:
         """Return whether a required solve may stop although its N-1 limits are missing or inaccurate."""

@@ -71,6 +71,7 @@ class SecurityPasses:
     ) -> None:
         self._restores_outages = restores_outages
         self._defers_screening, self.has_deferred_screening = defers_screening, False
+        self._has_plain_start = False
         self.pass_weight = 1.0  # The largest cost weight of a pass, to which the first one after a plain run changes.
         self._task, self._options, self._carried = task, options, carried
         self._final_rows, self._final_restoration = NO_ROWS, carried.restoration
@@ -85,7 +86,8 @@ class SecurityPasses:
         self.has_deferred_screening = self._defers_screening and not (
             is_large and (len(carried.rows) or carried.is_trusted)
         )
-        return self.has_deferred_screening
+        self._has_plain_start = self.has_deferred_screening
+        return self._has_plain_start
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
@@ -128,7 +130,7 @@ class SecurityPasses:
             return False
         if self._defers_screening and not self.last_screening:
             self.has_deferred_screening = True
-            return False
+            return self._damp_deferred_run(iterate)
         screening = self._screen_iterate(iterate, may_be_final=False)
         if not self._needs_revision(iterate, screening, is_converged=False):
             self._coarse_count = 0
@@ -191,7 +193,8 @@ class SecurityPasses:
         if self._priced_iterate:
             result = replace(result, add_prices=partial(add_prices, iterate=self._priced_iterate))
         warm_start, has_deferred = self.attach_final_rows(result.warm_start), self.has_deferred_screening
-        return replace(result, unpriced_solution=solution, warm_start=warm_start, has_deferred_screening=has_deferred)
+        result = replace(result, has_deferred_screening=has_deferred, has_plain_start=self._has_plain_start)
+        return replace(result, unpriced_solution=solution, warm_start=warm_start)
 
     def attach_final_rows(self, warm_start: bytes) -> bytes:
         restoration = self._final_restoration, self._carried.restoration_age
@@ -289,6 +292,21 @@ class SecurityPasses:
                 iteration_count = max(iteration_count, options.trusted_iteration_count)
         tolerated_gap = compute_tolerated_gap(iterate, iteration_count)
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
+
+    def _damp_deferred_run(self, iterate: CoupledIterate) -> bool:
+        """Give a run with carried rows the proximal term that its screenings would. Return whether it has a new one.
+
+        Without it, such a run can stall near its optimum for hundreds of iterations.
+        """
+        options, security, generation = self._options, iterate.problem.security, iterate.master.generation
+        if self._has_plain_start or not security or security.damping:
+            return False
+        weight = options.first_damping * options.damping_growth * iterate.problem.network.base_mva**2
+        curvature = np.tile(weight * np.array([options.active_damping_ratio, 1.0, 0.0]), len(generation))
+        _continue_with_rows(
+            iterate, security._replace(damping=Damping(curvature, generation.flatten())), iterate.barrier
+        )
+        return True
 
     def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
         """Q is almost free, as is P among equal offers, so a pass can move them far beyond the range of its rows."""

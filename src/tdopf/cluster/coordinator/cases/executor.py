@@ -174,7 +174,7 @@ class ClusterExecutor:
         return await self._late_plans.take_warm_start(replaced)
 
     async def solve_case(
-        self, case: Case, observe_point: PointObserver[StoredResult], *, defers_screening: bool
+        self, case: Case, observe_point: PointObserver[StoredResult], *, defers_screening: bool, is_cold: bool = False
     ) -> None:
         case, progress = case.attach_screening_pool(self._screening_pool), self._progress
         earlier_id_count = len(self._kept_solve_ids)
@@ -204,7 +204,7 @@ class ClusterExecutor:
             progress.iterations.clear()
             control = SolveControl(defers_screening, lambda point: pool.run_on_loop(report_point(point)))
             try:
-                master = await self._solve_master(case, pool, control)
+                master = await self._solve_master(case, pool, control, is_cold=is_cold)
             except SolveStoppedError:
                 return
             finally:
@@ -262,12 +262,14 @@ class ClusterExecutor:
         membership, settings = self._services.membership, self._services.get_settings()
         return Attempt(tag, self._model, overrides, membership, directory, settings, self._worker_errors)
 
-    async def _solve_master(self, case: Case, pool: ClusterFeederPool, control: SolveControl) -> MasterResult:
+    async def _solve_master(
+        self, case: Case, pool: ClusterFeederPool, control: SolveControl, *, is_cold: bool
+    ) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.
         is_warm = (
             not must_start_cold(self._case) and pool.attempts[0].cold_feeder_count <= len(case.header.feeder_names) / 2
         )
-        warm_start = self._warm_state.master if is_warm else None
+        warm_start = self._warm_state.master if is_warm and not is_cold else None
         observe_iteration = partial(self._observe_iteration, pool)
         pool.attempts[0].scatter_setups()
         solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, DEFAULT_OPTIONS, None, control)
