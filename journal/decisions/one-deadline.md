@@ -20,6 +20,15 @@ without a deadline needs no first solve. Starting from the first solution needs 
 
 The first solve replaces the calibration solve, which was the same work without being publishable.
 
+### With N-1 security
+
+| Attempt | Outcome |
+|---|---|
+| Only defer the screenings | The smaller cost weight of a secured run added up to 58% to the plain solve's iterations on generated grids. A required solve without carried rows now has the plain weight |
+| Continue with ordinary passes | On `case13659_pegase` with 200 feeders, the first failed after 116-121 iterations. With a first run's limit and screenings it converged in 133 |
+| Stop the required solve within the first quarter, always | A cold whole solve then missed the cutoff on a busy machine, and left 117 unpriced overloads. An unsecured solve now stops only within the first tenth |
+| Keep the carried rows, without a proximal term | Warm first runs on `case13659_pegase` stalled; see [the measurements](../measurements/one-deadline.md#a-proximal-term-in-the-required-solve) |
+
 ## How the incumbent is kept
 
 | Option | Outcome |
@@ -30,8 +39,8 @@ The first solve replaces the calibration solve, which was the same work without 
 Every search and pass already began with `save_solution` on the best iterate, so that call reports it. The solver still reads no clock. The solutions are numbered, and the number is the stop point of a replay.
 Each has its own solve ID: with the attempt's, a standby that had answered for an earlier solution would have adopted other warm starts under the same ID.
 
-The screening and the check of an incumbent are wasted if the case ends early, which nearly all do. They wait until a quarter of the time has passed. That fraction, and the half until which a plan ends the solve
-beside it, only order work within this case: neither cancels required work.
+The screening and the check of an incumbent are wasted if the case ends early, which nearly all do. They wait until a quarter of the time has passed. That fraction, and the 40% of the remaining time for which a plan is
+awaited, only order work within this case: neither cancels required work. A plan was first awaited until the cutoff, which [exposed the incumbent to faults](../bugs/waiting-incumbent-lost-to-faults.md).
 
 ## Contributions
 

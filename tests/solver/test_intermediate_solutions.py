@@ -24,8 +24,9 @@ def solve_with_observer(secure_grid, *, defers_screening, intercept=lambda index
 
 def test_observer_changes_no_result(grid):  # noqa: F811
     task = CaseScreening(grid.header, create_empty_forecast(grid.header), POLICY, SerialScreeningPool())
-    result, _, solutions = solve_with_observer(grid, defers_screening=False)
-    assert len(solutions) > 1 and result.warm_start == RecordingPool(grid).solve_grid(security=task).warm_start
+    result, _, solutions = solve_with_observer(grid, defers_screening=True)
+    expected = RecordingPool(grid).solve_grid(security=task, control=SolveControl(defers_screening=True))
+    assert len(solutions) > 1 and result.warm_start == expected.warm_start
 
 
 def test_first_solution_with_deferred_screening_is_the_plain_optimum(grid):  # noqa: F811
