@@ -11,7 +11,6 @@ from tdopf.solver.interface import SolveError
 from testbed.security import evaluate_security, solve_secured
 
 PRICE_TOLERANCE = 0.02
-_STEP_PER_LOAD = 5e-4  # Of the total load.
 
 
 class PriceComparison(NamedTuple):
@@ -40,7 +39,9 @@ class PriceComparison(NamedTuple):
         return self.is_smooth if np.isnan(self.price) else self.error > PRICE_TOLERANCE
 
 
-def compare_prices(network: TransmissionNetwork, policy: SecurityPolicy, buses: list[int]) -> list[PriceComparison]:
+def compare_prices(
+    network: TransmissionNetwork, policy: SecurityPolicy, buses: list[int], step_per_load: float = 5e-4
+) -> list[PriceComparison]:
     """Return nothing if a solve has no result, or if no outage constrains the dispatch."""
 
     def solve_case(change_mw):
@@ -50,7 +51,7 @@ def compare_prices(network: TransmissionNetwork, policy: SecurityPolicy, buses: 
             changed, policy, result.unpriced_solution
         ).penalty
 
-    step_mw, comparisons = _STEP_PER_LOAD * network.buses.load_mw.sum(), []
+    step_mw, comparisons = step_per_load * network.buses.load_mw.sum(), []
     try:
         result, cost = solve_case(0.0)
         rows, price = result.solution.security_rows, result.solution.price_per_mwh

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.security import PRICE_TARGET, draw_stressed_case
+from benchmarks.security import PRICE_TARGET, draw_stressed_case, read_case, scale_loads
 from tdopf.model.security import SecurityPolicy
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from testbed.random_transmission import draw_network
@@ -56,3 +56,10 @@ def test_prices_of_a_damped_solution_are_those_without_its_proximal_term():
 def test_price_is_right_where_the_descents_do_not_settle():
     [comparison] = compare_prices(draw_network(7001, 107), SecurityPolicy(), [2])
     assert not comparison.is_wrong
+
+
+def test_price_omits_the_shortfall_of_a_margin_that_is_out_of_reach():
+    """The outage of branch 10 has a power flow, but no dispatch gives it the required margin."""
+    network = scale_loads(read_case("24_ieee_rts")[0], 0.963)
+    [comparison] = compare_prices(network, SecurityPolicy(), [5], step_per_load=4e-5)
+    assert comparison.error <= PRICE_TARGET

@@ -14,7 +14,7 @@ from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.screening import ScreeningFindings, ScreeningQuery, create_empty_findings
 from tdopf.model.security_task import SecurityTask
-from tdopf.solver.master.security_pairs import BINDING_SHARE
+from tdopf.solver.master.security_pairs import BINDING_SHARE, PRICED_SHARE
 from tdopf.solver.options import RestorationOptions
 from tdopf.solver.transmission.constraints.margins import (
     MARGIN_MIRROR_PU,
@@ -34,6 +34,7 @@ class Restoration(NamedTuple):
     # Each outage once for every screening at which it had no power flow, and for every one at which its rows agreed.
     attempted: IntegerArray = _NO_OUTAGES
     unaffordable: IntegerArray = _NO_OUTAGES
+    waived: IntegerArray = _NO_OUTAGES  # They had a power flow, and lost rows whose margin was out of reach.
 
 
 class MarginState(NamedTuple):
@@ -44,6 +45,7 @@ class MarginState(NamedTuple):
     price: FloatArray  # Of the multipliers, in $/h per unit.
     is_binding: BoolArray
     shortfall_cost: float  # $/h
+    paying_outages: IntegerArray = _NO_OUTAGES  # Their rows have the full price of a shortfall.
 
 
 class RestorationStep(NamedTuple):
@@ -59,8 +61,11 @@ def describe_margins(point: MasterPoint) -> MarginState:
     (family, indices), shortfalls = families[0], point.constraints.get_family(MarginShortfalls)[0]
     price = point.iterate.z[indices] / point.problem.cost_scale
     cost = float(shortfalls.price @ point.iterate.x[shortfalls.variables])
+    is_paying = np.bincount(family.excess_variable - shortfalls.start, price) >= PRICED_SHARE * shortfalls.price
     is_binding = price >= BINDING_SHARE * shortfalls.price[0]
-    return MarginState(family.rows, MARGIN_MIRROR_PU - family.values.real, price, is_binding, cost)
+    return MarginState(
+        family.rows, MARGIN_MIRROR_PU - family.values.real, price, is_binding, cost, shortfalls.element[is_paying]
+    )
 
 
 def advance_restoration(
@@ -75,7 +80,14 @@ def advance_restoration(
     state = describe_margins(master)
     restoration = abandon_outages(previous, state, unsolved, options)
     outages = select_measured_outages(state, np.setdiff1d(unsolved, restoration.abandoned), options.outage_limit)
-    outages = np.setdiff1d(outages, restoration.abandoned)
+    # No published cost has a shortfall, so it must not be in the prices. An outage that then collapses keeps its rows.
+    waived = (
+        np.setdiff1d(state.paying_outages, np.append(unsolved, previous.waived))
+        if options.waives_margins
+        else _NO_OUTAGES
+    )
+    without_rows = np.append(restoration.abandoned, waived)
+    outages = np.setdiff1d(outages, without_rows)
     query = ScreeningQuery(outages, margin_fraction=options.required_fraction)
     findings = task.screen_outages(point, query, may_be_final=False) if len(outages) else create_empty_findings()
     fitted, old = fit_margin_rows(master, findings, options.required_margin_pu), state.rows
@@ -83,12 +95,13 @@ def advance_restoration(
     margin = findings.margins.margin
     measured = np.where(old.outage[:, None] == fitted.outage, margin, np.inf).min(axis=1, initial=np.inf)
     is_refuted = find_refuted_rows(state, measured, unsolved, options) & ~is_replaced
-    is_dropped = is_refuted | np.isin(old.outage, restoration.abandoned)
+    is_dropped = is_refuted | np.isin(old.outage, without_rows)
     rows = OutageRows.concatenate_rows([fitted, old.select_rows(~(is_replaced | is_dropped))]) if len(old) else fitted
     rank = np.tril(rows.outage[:, None] == rows.outage, -1).sum(axis=1)
     restoration = restoration._replace(
         rows=rows.select_rows(rank < options.outage_row_limit),
         attempted=np.append(restoration.attempted, np.intersect1d(outages, unsolved)),
+        waived=np.append(previous.waived, waived),
     )
     error = abs(measured - state.margin)[is_replaced]
     is_unfinished = np.isin(fitted.outage, unsolved).any() or (state.is_binding & is_dropped).any()
