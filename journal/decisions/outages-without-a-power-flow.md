@@ -83,3 +83,12 @@ At four times, a double circuit's two margins together exceed the price of lost 
 
 **Random networks.** 123 weak networks of 4-8 buses had 393 such outages at their plain optima, and 201 when secured; with two attempts per outage instead of four, 205.
 The best of twelve dispatches with random offers, or the secured one, had 198. In four of them a run or a pass failed on the way, and each had a result.
+
+**An independent test** measured these, before [paid margins were waived](../bugs/margin-shortfall-inflates-prices.md):
+
+- The cost with penalties was 2.6 times that of b9ffad89 on `2312_goc`, 2.0 times on `588_sdet` and 1.7 times on `2000_goc`.
+- Mean warm iterations rose from 252 to 578 on `57_ieee`, from 81 to 184 on `60_c` and from 25 to 74 on `793_goc`. They fell from 444 to 329 on `118_ieee`. One solve of `39_epri` took 1,285 instead of 120.
+- On `300_ieee` with `[shortage]`, a warm solve restored one more outage and shed 390 MW. The preceding one shed 49 MW, and a cold one 22.
+
+The last is open: once an outage has a power flow, its excesses are priced like any others, and fewer collapses rank before any cost.
+An abandoned outage has no row, so unlike with the voltage guards, nothing keeps a dispatch from deepening its collapse. `test_outage_that_no_dispatch_restores_costs_nothing` asserts that it has no effect.
