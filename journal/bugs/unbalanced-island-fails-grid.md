@@ -25,5 +25,8 @@ exports derive the same case from their inputs. Bounds on the feeders' draw in t
 The verdict's time remains, which was not measured at full size. The main network is not the largest island by
 buses: in two of the four reports, that was the dead one or a tie.
 
+**Interfaces.** An independent test of that fix found that a violated interface still failed the grid, if its island had a feeder or if it also had a branch in the main network.
+The island's own solve cannot judge either, and only the verdict's buses were read. Now the islands of a violated interface's branches count too. If it spans several besides the main network, all are de-energised.
+
 **Test.** `tests/local/test_unbalanced_islands.py`. Its seeded test requires that every random island is published, and that the
 solver alone fails on each one that is de-energised.

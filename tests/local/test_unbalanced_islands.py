@@ -125,6 +125,20 @@ def test_island_that_its_feeder_cannot_balance_is_de_energised(tmp_path, tables,
     assert read_summary(files)["unserved_mw_by_cause"] == {"islanded": 27}
 
 
+@pytest.mark.parametrize(
+    ("changes", "has_feeder", "expected_mw"),
+    [
+        ("mpc.gen(2, 10) = 20; mpc.if.map = [1 3]; mpc.if.lims = [1 -5 5];", True, 27),
+        ("mpc.if.map = [1 3]; mpc.if.lims = [1 30 50];", True, 27),
+        ("mpc.gen(2, 10) = 20; mpc.if.map = [1 3; 1 1]; mpc.if.lims = [1 -5 5];", False, 25),
+    ],
+    ids=["maximum_flow", "minimum_flow", "two_islands"],
+)
+def test_island_that_cannot_meet_an_interface_limit_is_de_energised(tmp_path, changes, has_feeder, expected_mw):
+    files = solve_rows(read_grid(tmp_path, SEPARATE + changes, {}, has_feeder=has_feeder))
+    assert read_summary(files)["unserved_mw_by_cause"]["islanded"] == expected_mw
+
+
 def test_verdict_on_an_island_applies_only_to_its_own_case(tmp_path):
     grid = read_grid(tmp_path, SEPARATE, {}, has_feeder=True)
     files = solve_rows(grid, HEADER + "gen.2,0.15,,,")

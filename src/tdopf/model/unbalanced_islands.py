@@ -86,9 +86,10 @@ def select_shutdowns(
 def list_infeasible_island_buses(
     forecast: Forecast, header: GridHeader, violations: Mapping[str, ViolatedLimits]
 ) -> list[int]:
-    """Return a bus of each island with feeders, other than the main one, that a verdict has found unbalanced.
+    """Return a bus of each island but the main one that has feeders and an imbalance, or a violated interface.
 
-    Only a solve knows what feeders can draw. ``violations`` are those of the verdict on ``forecast``.
+    Only the whole case's solve knows what feeders can draw, and the flows of an interface's branches in other islands.
+    ``violations`` are those of the verdict on ``forecast``.
     """
     network, limits = forecast.transmission, violations.get("")
     if header.settings.shortage is None or limits is None:
@@ -97,6 +98,10 @@ def list_infeasible_island_buses(
     island = label_islands(replace(network, dc_lines=None))
     names = encode_names([f"bus.{number}" for number in network.buses.number.tolist()])
     is_unbalanced = np.isin(names, limits.element) & np.isin(island, island[feeder_bus])
+    if (interfaces := network.interfaces) is not None:
+        is_violated = np.isin(encode_names([f"interface.{name}" for name in interfaces.names]), limits.element)
+        rows = interfaces.branch_index[is_violated[interfaces.interface_index]]
+        is_unbalanced[network.branches.from_index[rows[network.branches.in_service[rows]]]] = True
     buses = np.flatnonzero(is_unbalanced & ~_find_main_network(network, island, feeder_bus))
     return network.buses.number[buses[np.unique(island[buses], return_index=True)[1]]].tolist()
 
