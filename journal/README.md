@@ -335,6 +335,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [The replay of a result that was cut short stopped at another dispatch](bugs/cut-short-replay-differs.md)
 - [A result that waited for its plan was lost to an ordinary fault](bugs/waiting-incumbent-lost-to-faults.md)
 - [A margin's shortfall entered the prices](bugs/margin-shortfall-inflates-prices.md)
+- [A healthy feeder was de-energised with an infeasible neighbour](bugs/healthy-feeder-is-de-energised.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -12,6 +12,7 @@ A certificate in which only feeders are violated shows that neither shedding nor
 | `[emergency_limits]` | Are the verdict's cause |
 
 Only violations of at least half the largest count in one search, which is then repeated. A feeder with a gross overvoltage pulls its bus down, and can take a healthy neighbour below its limit.
+So if feeders that need opposite changes of voltage were de-energised, each group is [tested again](../bugs/healthy-feeder-is-de-energised.md) without the other.
 
 | Rejected | Why |
 |---|---|

@@ -27,6 +27,7 @@ from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.master.path import Outcome, SolvePath
 from tdopf.solver.options import SolverOptions
+from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.constraints.angles import AngleLimits
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem
@@ -49,6 +50,7 @@ class Verdict(NamedTuple):
     joint_error: SolveError | None = None
     has_conflicts: bool = False  # See ``Causes.conflicts``.
     voltages: FloatArray = np.empty(0)  # Of the buses.
+    voltage_gradients: FloatArray = np.empty(0)  # Of each feeder's penalty, with respect to its bus's voltage.
     involves_feeders: bool = False  # Some violate their limits, or resist the voltages that the network needs.
 
 
@@ -198,7 +200,8 @@ def build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict:
     ignores_limits = iterate.weights.ignores_feeder_limits
     verdict = Verdict(error, certificate, dispatch, imbalances, ignores_limits, joint_error, bool(causes.conflicts))
     involves_feeders = bool(causes.violations or causes.resisting_limits or causes.omits_feeders)
-    return verdict._replace(voltages=iterate.master.voltage.copy(), involves_feeders=involves_feeders)
+    voltages, gradients = iterate.master.voltage.copy(), iterate.replies[:, Reply.GRADIENT_V].copy()
+    return verdict._replace(voltages=voltages, voltage_gradients=gradients, involves_feeders=involves_feeders)
 
 
 def is_feasible(
