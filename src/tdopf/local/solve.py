@@ -165,7 +165,7 @@ class _Executor:
         solver.call_shards("begin_case", case.forecast.feeders)
         control, warm_start = SolveControl(defers_screening, report_solution), None if is_cold else solver.warm_start
         with suppress(SolveStoppedError):
-            master = case.solve_master(solver, warm_start, self._observe_iteration, solver.options, None, control)
+            master = case.solve_master(solver, warm_start, self._observe_iteration, solver.options, control)
             capture = partial(self._capture_solution, case, lambda: master)
             await observe_point(SolvePoint(None, False, master.has_deferred_screening, capture))
 

@@ -272,7 +272,7 @@ class ClusterExecutor:
         warm_start = self._warm_state.master if is_warm and not is_cold else None
         observe_iteration = partial(self._observe_iteration, pool)
         pool.attempts[0].scatter_setups()
-        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, DEFAULT_OPTIONS, None, control)
+        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, DEFAULT_OPTIONS, control)
         return await run_computation(solve_master, lambda: pool.is_solver_waiting)
 
     def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
