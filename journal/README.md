@@ -336,6 +336,10 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A result that waited for its plan was lost to an ordinary fault](bugs/waiting-incumbent-lost-to-faults.md)
 - [A margin's shortfall entered the prices](bugs/margin-shortfall-inflates-prices.md)
 - [A healthy feeder was de-energised with an infeasible neighbour](bugs/healthy-feeder-is-de-energised.md)
+- [The export of an earlier result had other loads than the result](bugs/export-estimates-load-factor-again.md)
+- [A rebuild excluded the restored rows of the cluster's own token](bugs/rebuild-excludes-restored-contribution.md)
+- [The refusal of a stored model ended with its gateway, or lasted an hour after a timeout](bugs/refusal-of-a-model-depends-on-a-lease.md)
+- [An empty battery inherited the energy of its replaced neighbour](bugs/replaced-battery-passes-energy-on.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -134,13 +134,14 @@ def test_battery_stops_at_its_floor_during_a_gap(tmp_path, stated_floor, expecte
     assert read_column(files, "batteries", "stored_kwh") == [expected_kwh]
 
 
-def solve_after_change(directory, capacities_kwh, changed_kwh, rows=""):
+def solve_after_change(directory, capacities_kwh, changed_kwh, rows="", cost_step=0):
     """Solve with the batteries gen.3, which is full, and gen.4, which is empty; then with other capacities."""
     battery, units = "2 0 0 99 -99 1 100 1 40 -40", "1 0 0 99 -99 1 100 1 100 0; 1 0 0 99 -99 1 100 1 100 0"
     state = None
     for index, kept_kwh in enumerate([capacities_kwh, changed_kwh]):
         fields = f"mpc.gen = [{units}{f'; {battery}' * len(kept_kwh)}];"
-        fields += f"mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 30 0{'; 2 0 0 2 0 0' * len(kept_kwh)}];"
+        costs = "".join(f"; 2 0 0 2 {row * cost_step} 0" for row in range(len(kept_kwh)))
+        fields += f"mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 30 0{costs}];"
         table = "".join(f"gen.{row},{kwh},{kwh / 2}\n" for row, kwh in enumerate(kept_kwh, 3))
         (own_directory := directory / str(index)).mkdir()
         grid = read_two_bus_grid(own_directory, fields, {"batteries": f"element,capacity_kwh,stored_kwh\n{table}"})
@@ -153,10 +154,24 @@ def solve_after_change(directory, capacities_kwh, changed_kwh, rows=""):
 
 @pytest.mark.parametrize(
     ("changed_kwh", "expected_kwh"),
-    [([80000], [0]), ([45000], [40000]), ([80000, 45000], [0, 40000]), ([44000, 45000], [40000, 0])],
+    [
+        ([80000], [0]),
+        ([78000], [0]),
+        ([45000], [40000]),
+        ([80000, 45000], [0, 40000]),
+        ([78000, 45000], [0, 40000]),
+        ([78000, 44000], [0, 40000]),
+        ([80000, 60000], [0, 40000]),
+        ([44000, 45000], [40000, 0]),
+    ],
 )
 def test_capacity_separates_equal_batteries_in_a_new_model(tmp_path, changed_kwh, expected_kwh):
     assert solve_after_change(tmp_path, [45000, 80000], changed_kwh) == approx(expected_kwh)
+
+
+def test_energy_must_be_stated_if_capacities_and_costs_give_different_matches(tmp_path):
+    with pytest.raises(InputError, match=r"the stored energy of gen\.3"):
+        solve_after_change(tmp_path, [45000, 80000], [80000, 60000], cost_step=1e-3)
 
 
 def test_energy_of_one_of_two_equal_batteries_must_be_stated(tmp_path_factory):

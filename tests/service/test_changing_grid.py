@@ -1,12 +1,17 @@
 """Outages, offers, model versions, ramp limits, studies, replays and discrete controls, on a real cluster."""
 
+import asyncio
 import re
+from contextlib import closing
 
 import numpy as np
 import pytest
 
 from tdopf.api.errors import NotFoundError
 from tdopf.client import Client
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.inputs.parser_pool import ParserPool
+from tdopf.service.inputs import InputCache
 from testbed.service import (
     FEEDER_ROWS,
     INFEASIBLE_FORECAST,
@@ -184,6 +189,28 @@ def test_exported_script_has_the_carried_energy(client, tmp_path):
     second = publish_forecast(client, "carried", 1)
     exported_kwh = float(re.search(r"kwhstored=(\S+)", second.export_opendss("f"))[1])
     assert exported_kwh == pytest.approx(second.read_table("ders").stored_kwh.iloc[-1]) and exported_kwh < 70
+
+
+def test_exported_loads_have_the_load_scale_of_the_result(cluster, client, base):
+    async def load_conditions(context):
+        catalog = Catalog(context.etcd, context.blobs)
+        stored_case, inputs = await catalog.get_case("base", case.case_id), InputCache(catalog, context.blobs, parsers)
+        index = await inputs.find_feeder_index(stored_case, "radial")
+        return [(await inputs.load_feeder(stored_case, index, asyncio.to_thread, scale))[1] for scale in (None, 0.5)]
+
+    measured_mw = 0.5 * base.get_feeder_setpoints("radial").p_mw
+    case = client.submit_study("base", f"feeder,element,measured_p_mw\nradial,feeder,{measured_mw}\n".encode())
+    result = wait_for_result(client, case)
+    load_scale = result.get_feeder_setpoints("radial").load_scale
+    with closing(ParserPool()) as parsers:
+        unscaled, scaled = cluster.run(load_conditions)
+    assert scaled.load_kw == pytest.approx(0.5 * unscaled.load_kw)
+    base_kw, exported_kw = (
+        np.array(re.findall(r"(?im)^edit load\..* kw=(\S+)", each.export_opendss("radial")), float)
+        for each in (base, result)
+    )
+    assert unscaled.load_kw.sum() == pytest.approx(base_kw.sum())
+    assert exported_kw == pytest.approx(load_scale * base_kw)
 
 
 def test_discrete_controls_move_by_whole_limited_steps_unless_held(client, base, tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 from msgspec.structs import replace
@@ -142,6 +143,30 @@ def test_other_gateway_imports_a_bundle_that_the_claimant_refuses(cluster, clien
 
     cluster.run(register_refused_model)
     wait_until(lambda: read_manifest(cluster, grid).build == BUILD_ID)
+
+
+def test_refusal_outlasts_the_lease_of_its_gateway(cluster, client, grid):
+    simulate_upgrade(cluster, grid, b"", format_version=5)
+
+    async def report_refusal(context):
+        record = await Catalog(context.etcd, context.blobs).get_grid(grid)
+        async with context.etcd.open_lease(15) as lease:
+            await reimports.report_problem(context.etcd, record, lease, "isource.i is unknown", is_refused=True)
+        assert not await reimports.read_claims(context.etcd, [record])
+
+    cluster.run(report_refusal)
+    with pytest.raises(ConflictError, match=r"isource\.i"):
+        publish_forecast(client, grid, 0)
+
+
+def test_refused_import_is_repeated_at_doubling_intervals(monkeypatch):
+    replies = [SimpleNamespace(error="the engine exceeded the timeout", status_code=422)] * 8 + [None]
+    etcd = MagicMock(transact=AsyncMock(), put=AsyncMock(), hold_lease=lambda *arguments: asyncio.Event().wait())
+    grid = SimpleNamespace(name="main", model=SimpleNamespace(manifest=SimpleNamespace(digest="0")))
+    monkeypatch.setattr(reimport, "_attempt_reimport", AsyncMock(side_effect=replies))
+    monkeypatch.setattr(reimport, "asyncio", SimpleNamespace(sleep=(sleep := AsyncMock())))
+    asyncio.run(reimport._run_under_claim(SimpleNamespace(context=SimpleNamespace(etcd=etcd)), grid, None, None))
+    assert [call.args[0] for call in sleep.await_args_list] == [60, 120, 240, 480, 960, 1920, 3600, 3600]
 
 
 def test_reimport_does_not_replace_a_model_that_was_added_meanwhile(cluster, client, grid, tmp_path):

@@ -1,7 +1,7 @@
 """Finds the generators of one model version in another, whose rows may have been inserted, removed or reordered."""
 
 import hashlib
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from operator import attrgetter
 from typing import NamedTuple
@@ -13,6 +13,7 @@ from tdopf.model.grid import GridHeader
 
 NO_MATCH = -1
 _DIGEST_BYTES = 6
+_CAPACITY_TOLERANCE = 0.1  # Relative. A battery's capacity fades by less between two model versions.
 
 
 class GeneratorIdentity(NamedTuple):
@@ -72,7 +73,7 @@ def separate_by_capacity(
 ) -> tuple[list[GeneratorIdentity], list[GeneratorIdentity]]:
     """Add the capacity, NaN if there is none, to the limits of batteries that share a bus and their other limits.
 
-    That applies only where such batteries were added, removed or reordered, and not where a capacity has changed.
+    A capacity close to a previous one counts as that one, and the order decides if it gives only such pairs.
     """
     sides, capacities_kwh = (list(present), list(previous)), (present_kwh, previous_kwh)
     groups = [
@@ -80,11 +81,19 @@ def separate_by_capacity(
         for side, kwh in zip(sides, capacities_kwh, strict=True)
     ]
     for key in groups[0].keys() & groups[1].keys():
-        new, old = (Counter(kwh[group[key]].tolist()) for kwh, group in zip(capacities_kwh, groups, strict=True))
-        if max(new.total(), old.total()) > 1 and (new <= old or old <= new):
-            for side, kwh, group in zip(sides, capacities_kwh, groups, strict=True):
-                for index in group[key]:
-                    side[index] = side[index]._replace(limits_digest=f"{side[index].limits_digest}/{kwh[index]}")
+        new, old = (kwh[group[key]] for kwh, group in zip(capacities_kwh, groups, strict=True))
+        is_close = np.isclose(new[:, None], old, rtol=_CAPACITY_TOLERANCE)
+        is_in_place = len(new) == len(old) and is_close.diagonal().all() and sorted(new) != sorted(old)
+        if is_close.size == 1 or is_in_place:
+            continue
+        nearest = old[np.abs(new[:, None] - old).argmin(axis=1)]
+        # Costs that all of them share must not contradict the capacities.
+        costs = {side[index].cost_digest for side, group in zip(sides, groups, strict=True) for index in group[key]}
+        for side, labels, group in zip(sides, (np.where(is_close.any(axis=1), nearest, new), old), groups, strict=True):
+            for index, label in zip(group[key], labels.tolist(), strict=True):
+                side[index] = side[index]._replace(limits_digest=f"{side[index].limits_digest}/{label}")
+                if len(costs) == 1:
+                    side[index] = side[index]._replace(cost_digest=f"{side[index].cost_digest}/{label}")
     return sides
 
 

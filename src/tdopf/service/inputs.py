@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from functools import cache
 
 from async_lru import alru_cache
@@ -18,6 +19,7 @@ from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.results.feeder_case import FeederCase, prepare_feeder
+from tdopf.results.head_measurement import scale_consuming_loads
 
 
 class InputCache:
@@ -57,15 +59,24 @@ class InputCache:
         return feeder_name.lower() in await self._load_feeder_indices(model)
 
     async def load_feeder(
-        self, case: CaseRecord, feeder_index: int, compute_view: Callable[..., Awaitable[FeederCase]]
+        self,
+        case: CaseRecord,
+        feeder_index: int,
+        compute_view: Callable[..., Awaitable[FeederCase]],
+        load_scale: float | None = None,
     ) -> tuple[Feeder, FeederConditions]:
-        """Return a feeder with the conditions that the forecast of ``case`` gave it."""
+        """Return a feeder with the conditions that the forecast of ``case`` gave it.
+
+        ``load_scale`` is the result's own: a new estimate could differ from that of the release that solved it.
+        """
         manifest = await self._catalog.read_model_manifest(case.model)
         data = await self._blobs.get(manifest.feeders[feeder_index].blob)
         settings = (await self.load_model(case.grid, case.model)).header.settings
-        feeders = (await self.load_forecast(case)).feeders
-        prepared = await compute_view(lambda: prepare_feeder(decode_feeder(data), feeders[feeder_index], settings))
-        return prepared.feeder, prepared.conditions
+        overrides = (await self.load_forecast(case)).feeders[feeder_index]
+        columns = {name: values for name, values in overrides.columns.items() if name != "measured_p_mw"}
+        unmeasured = replace(overrides, columns=columns)
+        prepared = await compute_view(lambda: prepare_feeder(decode_feeder(data), unmeasured, settings))
+        return prepared.feeder, scale_consuming_loads(prepared.conditions, load_scale or 1.0)
 
     async def _read_feeder_indices(self, model: ModelVersion) -> dict[str, int]:
         manifest = await self._catalog.read_model_manifest(model)

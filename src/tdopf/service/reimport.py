@@ -30,7 +30,7 @@ _REFUSAL_STATUS, _UNAVAILABLE_STATUS = 422, 503
 _LEASE_SECONDS = 15
 _CLAIM_RETRY_SECONDS = 10.0
 _FAILURE_RETRY_SECONDS = 60.0
-_REFUSAL_RETRY_SECONDS = 3600.0  # A refusal can be transient too, such as a timeout of the OpenDSS engine.
+_MAX_RETRY_SECONDS = 3600.0  # A refusal can be transient too, such as a timeout of the OpenDSS engine.
 _MAX_SWITCH_DELAY_SECONDS = 900.0  # Well within the grace period of the new model's blobs.
 _SWITCH_POLL_SECONDS = 0.2
 
@@ -65,7 +65,7 @@ async def _update_model(gateway: Gateway, grid: GridRecord, import_lock: asyncio
             manifest = await gateway.catalog.read_model_manifest(grid.model)
             if not manifest.needs_reimport(BUILD_ID):
                 return
-            claim = (await reimports.read_reimports(context.etcd, [grid])).get(grid.name)
+            claim = (await reimports.read_claims(context.etcd, [grid])).get(grid.name)
             if not claim and await is_build_uniform(context):
                 await _run_under_claim(gateway, grid, manifest, import_lock)
             elif claim and claim.problem and not has_own_attempt and await is_build_uniform(context):
@@ -103,11 +103,14 @@ async def _run_under_claim(gateway: Gateway, grid: GridRecord, manifest: ModelMa
     etcd = gateway.context.etcd
 
     async def retry_until_replaced(lease: int) -> None:
+        delay_seconds = _FAILURE_RETRY_SECONDS
         while reply := await _attempt_reimport(gateway, grid, manifest, lock):
             await reimports.report_problem(etcd, grid, lease, reply.error, reply.status_code == _REFUSAL_STATUS)
-            await asyncio.sleep(
-                _FAILURE_RETRY_SECONDS if reply.status_code == _UNAVAILABLE_STATUS else _REFUSAL_RETRY_SECONDS
-            )
+            if reply.status_code == _UNAVAILABLE_STATUS:
+                await asyncio.sleep(_FAILURE_RETRY_SECONDS)
+            else:
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
 
     async with etcd.open_lease(_LEASE_SECONDS) as lease:
         if await reimports.claim_reimport(etcd, grid, lease):

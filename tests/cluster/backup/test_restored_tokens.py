@@ -46,6 +46,26 @@ def test_restored_rows_are_merged_and_an_omitted_token_does_not_return_after_a_l
                 operator.list_contributions("main", format_interval(1))
 
 
+def test_restored_rows_of_the_clusters_token_are_excluded_only_if_the_backup_lists_it_as_revoked(tmp_path):
+    run_command = partial(run_tdopf, "cluster")
+    with start_cluster(tmp_path / "cluster") as cluster:
+        with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
+            client.add_grid(write_grid(tmp_path / "grid", "main"))
+            for feeder, token in zip(FEEDERS, (cluster.tokens.admin, cluster.tokens.submit), strict=True):
+                with Client(cluster.urls, token, timeout=60) as operator:
+                    operator.contribute_rows("main", encode_rows(feeder, 0.5), format_interval(0))
+            cluster.run(lambda context: apply_revocations(context, {}, ["submit"]))
+            run_command("backup", tmp_path / "backup", "--data-dir", cluster.path)
+            client.delete_grid("main")
+        cluster.run(lambda context: apply_revocations(context, {}, ["admin"]))  # As a rebuild does.
+        run_command("restore", tmp_path / "backup", "--data-dir", cluster.path)
+        rotations = cluster.run(read_replica_rotations)
+        token = max((each["admin"] for each in rotations if each), key=lambda each: each.generation).token
+        with Client(cluster.urls, token, timeout=60) as client:
+            publish_forecast(client, "main", 0)
+            assert dict(list_statuses(client, "main", "latest")) == {FEEDERS[0]: "merged", FEEDERS[1]: "excluded"}
+
+
 def test_replacement_of_a_token_is_reported_before_it_takes_effect(tmp_path, caplog):
     async def interrupt_replacement(context):
         transact = context.etcd.transact

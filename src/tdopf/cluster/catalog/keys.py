@@ -18,6 +18,7 @@ ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: only directory version 2 and 
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
 REIMPORTS = ROOT + "reimports/"  # {grid}: Reimport, under the lease of the gateway that imports it again
+REIMPORT_REFUSALS = ROOT + "reimport-refusals/"  # {grid}: the last refused Reimport, which outlasts that lease
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
 TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation

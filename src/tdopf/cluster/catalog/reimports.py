@@ -26,12 +26,23 @@ async def claim_reimport(etcd: EtcdClient, grid: GridRecord, lease: int) -> bool
 
 async def report_problem(etcd: EtcdClient, grid: GridRecord, lease: int, problem: str, is_refused: bool) -> None:
     value = json.encode(Reimport(grid.model.manifest.digest, problem, is_refused))
+    if is_refused:
+        await etcd.put(keys.REIMPORT_REFUSALS + grid.name, value)
     await etcd.put(keys.REIMPORTS + grid.name, value, lease=lease)
 
 
-async def read_reimports(etcd: EtcdClient, grids: Collection[GridRecord]) -> dict[str, Reimport]:
+async def read_claims(etcd: EtcdClient, grids: Collection[GridRecord]) -> dict[str, Reimport]:
     """Return, by grid name, the claims that concern the current models of ``grids``."""
-    items = (await etcd.get_prefix(keys.REIMPORTS)).items if grids else []
-    claims = {item.key.removeprefix(keys.REIMPORTS): json.decode(item.value, type=Reimport) for item in items}
+    return await _read_current(etcd, keys.REIMPORTS, grids)
+
+
+async def read_reimports(etcd: EtcdClient, grids: Collection[GridRecord]) -> dict[str, Reimport]:
+    """Like ``read_claims``, but a refusal holds until the model is replaced, whichever gateway has the claim."""
+    return await read_claims(etcd, grids) | await _read_current(etcd, keys.REIMPORT_REFUSALS, grids)
+
+
+async def _read_current(etcd: EtcdClient, prefix: str, grids: Collection[GridRecord]) -> dict[str, Reimport]:
+    items = (await etcd.get_prefix(prefix)).items if grids else []
+    records = {item.key.removeprefix(prefix): json.decode(item.value, type=Reimport) for item in items}
     digests = {grid.name: grid.model.manifest.digest for grid in grids}
-    return {name: claim for name, claim in claims.items() if claim.manifest_digest == digests.get(name)}
+    return {name: record for name, record in records.items() if record.manifest_digest == digests.get(name)}

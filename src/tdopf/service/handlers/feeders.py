@@ -102,7 +102,7 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
         feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
         setpoints = await _read_setpoints(gateway, case, feeder.lower())
         node_part = await gateway.catalog.read_node_part(case, feeder_index)
-        model, conditions = await gateway.inputs.load_feeder(case, feeder_index, compute_view)
+        model, conditions = await gateway.inputs.load_feeder(case, feeder_index, compute_view, setpoints.load_scale)
         body = await compute_view(_encode_script, model, conditions, setpoints, node_part)
     return web.Response(
         body=body, content_type="text/plain", charset="windows-1252" if model.circuit.spellings else "utf-8"
