@@ -33,17 +33,17 @@ The largest misses, of megawatts, that were traced came from a plan that shed lo
 Stored energy is valued at the last price. At its offer, a loop that ends while a plan spreads its charging would look up to 3% dearer.
 Ipopt has exact feeders, held taps, 2% more load and 2% slower ramps. It runs only where look-ahead fails or sheds load. Loops with a later floor or minimum have no cost ratio.
 
-| Unseen loops | b9ffad89, seeds 1000-1099 | 43a15f27, seeds 1000-1499 |
-|---|---|---|
-| Intervals that fail, with look-ahead; without | 13; 51 | 70; 286 |
-| Intervals that shed load, with look-ahead; without | 11; 35 | 48; 213 |
-| Loops that fail or shed where Ipopt does not. The target is none | 3 | 2 |
-| Loops that fail or shed with Ipopt too | 12 | 63 |
-| Loops whose first lost interval is published without look-ahead. The target is none | 0 | 1 |
-| Plans dropped, of which the target is none; intervals with rejected terms | 3; 3 | 0; 21 |
-| Loops that cost over 0.1% more, of those comparable. The target is none | 8 of 63 | 14 of 272 |
-| Cost ratio: median; highest | 0.9985; 1.005 | 0.9989; 1.026 |
-| Highest price of a result that is not degraded, $/MWh | 35,734 | 5,016 |
+| Unseen loops | b9ffad89, seeds 1000-1099 | 43a15f27, seeds 1000-1499 | fe035ef3, seeds 2000-2499 |
+|---|---|---|---|
+| Intervals that fail, with look-ahead; without | 13; 51 | 70; 286 | 75; 316 |
+| Intervals that shed load, with look-ahead; without | 11; 35 | 48; 213 | 29; 202 |
+| Loops that fail or shed where Ipopt does not. The target is none | 3 | 2 | 2 |
+| Loops that fail or shed with Ipopt too | 12 | 63 | 55 |
+| Loops whose first lost interval is published without look-ahead. The target is none | 0 | 1 | 1 |
+| Plans dropped, of which the target is none; intervals with rejected terms | 3; 3 | 0; 21 | 0; 6 |
+| Loops that cost over 0.1% more, of those comparable. The target is none | 8 of 63 | 14 of 272 | 18 of 280, of which 14 have uneven offsets |
+| Cost ratio: median; highest | 0.9985; 1.005 | 0.9989; 1.026 | 0.9994; 1.094 |
+| Highest price of a result that is not degraded, $/MWh | 35,734 | 5,016 | 4,615 |
 
 | Other measurement | Result |
 |---|---|
@@ -55,4 +55,5 @@ Ipopt has exact feeders, held taps, 2% more load and 2% slower ramps. It runs on
 
 **Open.** The targets for cost and for lost intervals are missed in the loops above. The traced costs are the duty's margin of 2.5% of a battery's range, and offsets that hide when an event ends.
 Of the traced losses, one plan withheld a battery for a later surplus, and one absorbed a surplus by losses that the exact case does not reach.
+The misses of seeds 2000-2499 were not traced: 2250, 2418 and 2468 shed or fail, and 2111 and 2373 cost 9% and 7% more.
 The secure day was not run at full scale, so the share of its forecasts with a second binding solve is unknown. A crossing still advances per case, not by the elapsed time.
