@@ -340,6 +340,8 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [A rebuild excluded the restored rows of the cluster's own token](bugs/rebuild-excludes-restored-contribution.md)
 - [The refusal of a stored model ended with its gateway, or lasted an hour after a timeout](bugs/refusal-of-a-model-depends-on-a-lease.md)
 - [An empty battery inherited the energy of its replaced neighbour](bugs/replaced-battery-passes-energy-on.md)
+- [One feeder's overvoltage sheds more of its neighbours' load than its own](bugs/marginal-feeder-sheds-neighbours.md)
+- [One overloaded feeder failed a grid with optimized taps](bugs/overloaded-feeder-fails-grid-with-taps.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -3,8 +3,13 @@
 import pytest
 
 from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.master import run
+from tdopf.solver.master.starts import Starts
+from tdopf.solver.protocol import DevicePolicy
 from testbed.grids import write_grid_directory
-from tests.solver.test_local_trouble import read_shed_fractions, solve_sequence
+from tests.solver.test_local_trouble import read_shed_fractions, read_summary, solve_sequence
+from tests.support.known_failures import mark_known_failure
 
 TRANSMISSION = """mpc.version = '2';
 mpc.baseMVA = 100;
@@ -30,13 +35,13 @@ def format_feeder(section_count, load_kw):
     return f"{SOURCE}{sections}Set VoltageBases=[12.47]\nCalcVoltageBases\n"
 
 
-def create_grid(directory, **sizes):
+def create_grid(directory, *, optimizes_taps=False, **sizes):
     """``sizes`` has the arguments of ``format_feeder`` by feeder name. All feeders are at bus 2."""
     (directory / "case.m").write_text(TRANSMISSION)
     for name, size in sizes.items():
         (directory / f"{name}.dss").write_text(format_feeder(*size))
     rows = [{"feeder": name, "bus": 2, "model": f"{name}.dss"} for name in sizes]
-    write_grid_directory(directory, "case.m", rows, shortage={})
+    write_grid_directory(directory, "case.m", rows, shortage={}, optimize_discrete_controls=optimizes_taps)
     return read_grid_directory(directory, process_count=1)
 
 
@@ -67,3 +72,34 @@ def test_one_of_two_feeders_with_disjoint_voltage_windows_is_de_energised(tmp_pa
     grid = create_grid(tmp_path, high=size, low=(3, 1000))
     (files,) = solve_sequence(grid, "high,transformer.boost,,1.075,,\nlow,transformer.boost,,0.925,,\n")
     assert list(read_shed_fractions(files).values()) == [1]
+
+
+@mark_known_failure("de-energising a feasible feeder is never compared with shedding its neighbours' load")
+def test_marginal_feeder_sheds_no_more_than_its_own_load(tmp_path):
+    unserved_mw = []
+    for healthy_size in ((3, 3000), (10, 3000), (3, 4000)):
+        (files,) = solve_sequence(
+            create_grid(tmp_path, f=(3, 300), healthy=healthy_size), "f,transformer.boost,,1.1,,\n"
+        )
+        unserved_mw.append(read_summary(files)["unserved_mw"])
+    assert max(unserved_mw) < 0.301
+
+
+def test_first_run_without_shedding_keeps_the_device_policies(tmp_path, monkeypatch):
+    policies, begin_run, follow_central_path = [], Starts.begin_run, run.follow_central_path
+
+    def record_policies(starts, start):
+        policies.append(set(starts.device_policies))
+        return begin_run(starts, start)
+
+    def fail_first_run(*arguments):
+        if len(policies) == 1:
+            raise ConvergenceError("did not converge")
+        return follow_central_path(*arguments)
+
+    monkeypatch.setattr(Starts, "begin_run", record_policies)
+    monkeypatch.setattr(run, "follow_central_path", fail_first_run)
+    grid = create_grid(tmp_path, optimizes_taps=True, f=(3, 3000), healthy=(3, 1000))
+    (files,) = solve_sequence(grid, "f,load.*,10,,,\n")
+    assert policies[:2] == [{DevicePolicy.OPTIMIZE}] * 2
+    assert read_shed_fractions(files).keys() == {"f"}

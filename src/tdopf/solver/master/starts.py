@@ -83,9 +83,14 @@ class Starts:
         is_violated = certificate.feeder_violations.max() > options.feasibility_tolerance
         return bool(is_violated) and not certificate.is_conclusive(options.certificate_margin, gain)
 
-    def record_failure(self, failure: Failure) -> None:
+    def record_failure(self, failure: Failure, *, lacks_shedding: bool) -> None:
+        """``lacks_shedding`` means that the grid permits shedding, but the failed run's problem did not.
+
+        If such a first run has not rounded its devices, its residuals are no evidence against their policies.
+        """
+        keeps_policies = lacks_shedding and not self.failures and self._iterate.has_relaxed_devices()
         self.failures.append(failure)
-        if self.has_devices:
+        if self.has_devices and not keeps_policies:
             self.device_policies = revise_device_policies(self.device_policies, failure.is_failing)
 
     def begin_run(self, start: Start) -> SolverOptions | None:
