@@ -6,6 +6,6 @@
 
 **Fix.** `solver/plan/serving.py`. If a first run does so, further ones make the generators rise as fast as they can wherever load is shed. That leaves them unprepared, as without a plan. If that fails, or without `[shortage]`, the surplus is priced below any shedding.
 
-**Open.** The rule does not cover batteries: seed 1487 of the closed loops still loses its interval, and is an expected failure.
+**Open.** The rule does not cover batteries. Seed 2418 of the closed loops still sheds load and then loses an interval. It was not traced, and is an expected failure.
 
 **Tests.** `test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns` and `test_plan_without_a_shortage_policy_gives_up_no_earlier_interval_for_a_surplus` in `tests/local/test_followed_plans.py`.

@@ -7,15 +7,15 @@ from testbed.closed_loop.scenarios import create_scenario
 from tests.support.known_failures import mark_known_failure
 
 
-@pytest.mark.parametrize("seed", [*range(12), 97, 175, 376, 1437])
+@pytest.mark.parametrize("seed", [*range(12), 97, 175, 376, 1437, 1487])
 def test_look_ahead_meets_its_targets(tmp_path, seed):
     comparison = compare_loops(create_scenario(seed, tmp_path))
     assert comparison.list_misses() == []
     assert comparison.planned.largest_price < 1.05 * 5100
 
 
-@mark_known_failure("a plan counts on a withheld battery or on losses to avoid a surplus", AssertionError)
-@pytest.mark.parametrize("seed", [1337, 1487])
+@mark_known_failure("a plan can count on a way around a surplus that no binding interval takes", AssertionError)
+@pytest.mark.parametrize("seed", [1337, 2418])
 def test_no_interval_is_lost_to_a_surplus(tmp_path, seed):
     assert compare_loops(create_scenario(seed, tmp_path)).list_misses() == []
 

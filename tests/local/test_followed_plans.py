@@ -11,6 +11,7 @@ from tdopf.results.look_ahead import planner
 from tdopf.solver.interface import InfeasibleError
 from testbed.grids import write_grid_directory
 from testbed.service import format_interval
+from tests.support.known_failures import mark_known_failure
 from tests.support.two_bus_grid import CASE, parse_rows, read_column, read_summary, read_two_bus_grid, solve_rows
 
 FEEDER = """New Circuit.test basekv=12.47 bus1=head pu=1 MVAsc3=2000 MVAsc1=2000
@@ -302,3 +303,14 @@ def test_plan_ignores_a_load_that_its_feeder_cannot_carry(tmp_path, amps, expect
     files = solve_rows(grid, rows)
     assert read_column(files, "generators", "p_mw")[0] == pytest.approx(expected_mw, abs=0.1)
     assert any("ignores the load of feeder f" in each for each in read_summary(files)["warnings"]) == (amps == 90)
+
+
+@mark_known_failure(
+    "a plan believes an advisory load that has a power flow, or is below twice a rating", AssertionError
+)
+@pytest.mark.parametrize(("settings", "load_mw"), [({"emergency_limits": EMERGENCY_LIMITS}, 10), ({}, 3.5)])
+def test_plan_ignores_any_load_beyond_the_limits_of_its_feeder(tmp_path, settings, load_mw):
+    grid = read_feeder_grid(tmp_path, amps=90, kw=1000, ramps="gen.1,2", **settings)
+    rows = "offset_minutes,feeder,element,p_mw,measured_p_mw\n,,gen.1,,86\n,,bus.2,90\n5,,bus.2,81"
+    files = solve_rows(grid, f"{rows}\n5,f,load.a,{load_mw}")
+    assert read_column(files, "generators", "p_mw")[0] == pytest.approx(84, abs=0.1)
