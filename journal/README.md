@@ -327,7 +327,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [Four kinds of contribution still left a tap out of reach](bugs/return-check-misses-holds-and-emergency-limits.md)
 - [A result's branches waited in another token's queue](bugs/shared-view-waits-in-other-queue.md)
 - [An operator's wider limit moves a bus voltage out of reach (open)](bugs/wider-limit-strands-bus-voltage.md)
-- [An operator's mistaken advisory row cost the region its next interval](bugs/contributed-advisory-row-costs-interval.md)
+- [An operator's mistaken advisory row costs the region its next interval](bugs/contributed-advisory-row-costs-interval.md)
 - [The plan's margin for a feeder's draw made a later interval infeasible](bugs/draw-margin-has-wrong-sign.md)
 - [A plan counted on shedding that the binding interval refused](bugs/plan-counts-on-refused-shedding.md)
 - [A plan curtailed more PV than its feeder can import](bugs/plan-exceeds-feeder-import-limit.md)
@@ -342,6 +342,7 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [An empty battery inherited the energy of its replaced neighbour](bugs/replaced-battery-passes-energy-on.md)
 - [One feeder's overvoltage sheds more of its neighbours' load than its own](bugs/marginal-feeder-sheds-neighbours.md)
 - [One overloaded feeder failed a grid with optimized taps](bugs/overloaded-feeder-fails-grid-with-taps.md)
+- [One operator's mistaken rows de-energised a whole island](bugs/contribution-de-energises-island.md)
 
 ## Bugs found in 7f6e97a7
 

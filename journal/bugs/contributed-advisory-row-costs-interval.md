@@ -1,13 +1,13 @@
-# An operator's mistaken advisory row cost the region its next interval
+# An operator's mistaken advisory row costs the region its next interval
 
-**Found by** an independent test of the changed look-ahead: 20 MW for a load of 20 kW reversed a slow unit's ramp.
+**Found by** an independent test of the changed look-ahead: 20 MW for a load of 20 kW reversed a slow unit's ramp. b9ffad89 has it too.
 
-**Cause.** No advisory load was compared with what its feeder can carry.
+**Cause.** No advisory load is compared with what its feeder can carry.
 
-**Fix.** A load of three times the present one and the model's gets a power flow. Without a solution, or with hard limits and twice a rating or 0.8 pu, the plan keeps the preceding load, and warns.
+**Failed attempt** (2517a652, reverted). A load of three times the usual one got a power flow with all DERs at full power. Without a solution, or at twice a rating, the plan kept the preceding load.
+Two independent tests then found that it ignored the region's own correct loads: beside a large curtailable PV system, which lost an interval, and where `[shortage]` serves a part,
+which shed 22 MW instead of 15. It also still believed a load at 180% of a rating, and any with emergency limits.
 
-**Open.** A wrong row that the feeder could carry is a forecast error like any other, and can still cost an interval.
-A second test showed that for any load with a power flow under `[emergency_limits]`, and for 180% of a hard rating. A lower threshold was not tried:
-the reduction cannot tell a contributed row from the region's own, and an as-found feeder really carries such loads. `test_plan_ignores_any_load_beyond_the_limits_of_its_feeder` is an expected failure.
+**Open.** The check must apply only to contributed rows, and must ask whether any dispatch of the DERs carries the load.
 
-**Test.** `test_plan_ignores_a_load_that_its_feeder_cannot_carry` in `tests/local/test_followed_plans.py`.
+**Tests.** `test_plan_ignores_any_load_beyond_the_limits_of_its_feeder` is an expected failure, and `test_plan_prepares_for_a_large_load_beside_a_curtailable_pv_system` guards against that attempt.

@@ -296,19 +296,22 @@ def test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns(tmp_pat
     assert list_failed_intervals(grid, (0.887, 0.898, 0.891, 0.988, 0.995, 1.058, 1.111, 1.006, 0.99)) == []
 
 
-@pytest.mark.parametrize(("amps", "expected_mw"), [(90, 84), (9000, 88)])
-def test_plan_ignores_a_load_that_its_feeder_cannot_carry(tmp_path, amps, expected_mw):
-    grid = read_feeder_grid(tmp_path, amps=amps, kw=1000, ramps="gen.1,2")
-    rows = "offset_minutes,feeder,element,p_mw,measured_p_mw\n,,gen.1,,86\n,,bus.2,90\n5,,bus.2,81\n5,f,load.a,10"
+def test_plan_prepares_for_a_large_load_beside_a_curtailable_pv_system(tmp_path):
+    pv_system = "New Line.spur bus1=a bus2=pv length=0.1 normamps=40\n"
+    pv_system += "New PVSystem.plant bus1=pv kv=12.47 kva=2000 pmpp=2000 irradiance=1"
+    grid = read_feeder_grid(tmp_path, pv_system, kw=1000, ramps="gen.1,2")
+    rows = "offset_minutes,feeder,element,p_mw,measured_p_mw\n,,gen.1,,86\n,,bus.2,90\n5,f,load.a,10"
     files = solve_rows(grid, rows)
-    assert read_column(files, "generators", "p_mw")[0] == pytest.approx(expected_mw, abs=0.1)
-    assert any("ignores the load of feeder f" in each for each in read_summary(files)["warnings"]) == (amps == 90)
+    assert (read_summary(files)["look_ahead_minutes"], read_summary(files)["warnings"]) == (10, [])
 
 
-@mark_known_failure(
-    "a plan believes an advisory load that has a power flow, or is below twice a rating", AssertionError
-)
-@pytest.mark.parametrize(("settings", "load_mw"), [({"emergency_limits": EMERGENCY_LIMITS}, 10), ({}, 3.5)])
+def test_look_ahead_minutes_is_at_most_the_horizon_of_the_forecast(tmp_path):
+    rows = "offset_minutes,element,scale\n1,bus.2,1.01\n2,bus.2,1.02\n3,bus.2,1.03"
+    assert read_summary(solve_rows(read_two_bus_grid(tmp_path), rows))["look_ahead_minutes"] == 4
+
+
+@mark_known_failure("a plan believes an advisory load that its feeder cannot carry", AssertionError)
+@pytest.mark.parametrize(("settings", "load_mw"), [({"emergency_limits": EMERGENCY_LIMITS}, 10), ({}, 3.5), ({}, 10)])
 def test_plan_ignores_any_load_beyond_the_limits_of_its_feeder(tmp_path, settings, load_mw):
     grid = read_feeder_grid(tmp_path, amps=90, kw=1000, ramps="gen.1,2", **settings)
     rows = "offset_minutes,feeder,element,p_mw,measured_p_mw\n,,gen.1,,86\n,,bus.2,90\n5,,bus.2,81"

@@ -6,6 +6,7 @@ import pytest
 from tdopf.formats.matpower.reader import parse_matpower
 from testbed.cluster import wait_until
 from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
+from tests.service.test_contributions import list_statuses
 
 SHORTAGE = b"feeder,element,scale\n,bus.*,2.5\n"  # 325 MW at the buses, for generators of 300 MW.
 
@@ -100,3 +101,30 @@ def test_outages_that_island_a_feeder_shed_its_load(cluster, client, grid):
     connection = "--url", cluster.urls[0], "--token", cluster.tokens.admin
     assert "100.00% of every load" in run_tdopf("feeder", grid, "radial", *connection)
     assert publish_forecast(client, grid, 1).get_feeder_setpoints("radial").p_mw > 0
+
+
+@pytest.mark.parametrize(("p_min_mw", "expected_mw"), [(28.5, 0), (40, 29)])
+def test_island_is_de_energised_only_if_it_cannot_balance_without_contributions(
+    client, tmp_path, p_min_mw, expected_mw
+):
+    (tmp_path / "case.m").write_text(
+        f"""mpc.version = '2'; mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1.05 0.95; 2 1 100 20 0 0 1 1 0 115 1 1.05 0.95;
+            3 1 25 5 0 0 1 1 0 115 1 1.05 0.95];
+        mpc.gen = [1 0 0 200 -200 1 100 1 300 0; 3 0 0 30 -30 1 100 1 60 {p_min_mw}];
+        mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 40 0];
+        mpc.branch = [1 2 0.005 0.05 0.02 0 0 0 0 0 1; 2 3 0.01 0.08 0.02 0 0 0 0 0 1];"""
+    )
+    (tmp_path / "f.dss").write_text(
+        "New Circuit.f basekv=12.47 bus1=head\nNew Line.trunk bus1=head bus2=a length=0.1\n"
+        "New Load.a bus1=a kv=12.47 kw=2000 kvar=300\nSet VoltageBases=[12.47]\nCalcV\n"
+    )
+    (tmp_path / "feeders.csv").write_text("feeder,bus,model\nf1,3,f.dss\nf2,3,f.dss\nmain,2,f.dss\n")
+    (tmp_path / "grid.toml").write_text(
+        f'name = "island-{expected_mw}"\ntransmission = "case.m"\nfeeders = "feeders.csv"\n[shortage]\n'
+    )
+    grid = client.add_grid(tmp_path).grid.name
+    client.contribute_rows(grid, b"feeder,element,scale\nf1,load.*,0.001\nmain,load.*,0.9\n", format_interval(0))
+    result = publish_forecast(client, grid, 0, b"element,in_service\nbranch.2,false\n")
+    assert result.summary.unserved_mw == pytest.approx(expected_mw, abs=1e-3)
+    assert dict(list_statuses(client, grid, "latest")) == {"f1": "excluded", "main": "merged"}

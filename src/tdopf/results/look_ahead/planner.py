@@ -18,13 +18,7 @@ from tdopf.model.plan import Horizon, Plan, PlanFailure
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
 from tdopf.results.look_ahead.horizon import ExactFeeders, build_horizon
 from tdopf.results.look_ahead.reduction import ReducedFeeder
-from tdopf.results.look_ahead.tables import (
-    build_term_rows,
-    describe_ignored_loads,
-    describe_imbalance,
-    encode_plan,
-    list_der_batteries,
-)
+from tdopf.results.look_ahead.tables import build_term_rows, describe_imbalance, encode_plan, list_der_batteries
 from tdopf.results.screening import ScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.solver.plan.solve import solve_plan
@@ -71,10 +65,10 @@ class Planner:
     def create_planned_case(self, applied: AppliedPlan) -> Case:
         header, offsets = self.case.header, list_offsets(self.case.forecast)
         horizon, plan, batteries = applied.horizon, applied.plan, list_der_batteries(header, applied.reduced)
-        rows = build_term_rows(horizon, plan, batteries, float(offsets[-1]), compute_inputs_digest(self.case.identity))
-        warnings = *describe_ignored_loads(header, applied.reduced, offsets), *describe_imbalance(plan, offsets)
+        minutes = float(min(offsets[-1], list_offsets(self.forecast)[-1]))  # Rounding can extend the plan's horizon.
+        rows = build_term_rows(horizon, plan, batteries, minutes, compute_inputs_digest(self.case.identity))
         return replace(
-            self._create_case(rows, (*applied.warnings, *warnings)),
+            self._create_case(rows, (*applied.warnings, *describe_imbalance(plan, offsets))),
             advisory_files=encode_plan(header, horizon, plan, batteries, offsets),
             plan_path=tuple(f"plan_{stage.removeprefix('plan_')}" for stage in plan.solve_path),
         )

@@ -12,10 +12,10 @@ At the cutoff, or after a failure of optional work, the incumbent is published. 
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import count
+from itertools import compress, count
 from typing import Generic
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_island_rows, replace_plan_rows
@@ -67,26 +67,32 @@ async def execute_case(
     identity: CaseIdentity,
     previous: PlanState | None,
     budget: TimeBudget,
+    check_islanded_feeders: Callable[[frozenset[str]], Awaitable[None]] | None = None,
 ) -> CaseOutcome[Result_co]:
     """Return the result to publish, or raise the error of the case without a plan.
 
     A ``state`` that has the plan of this very model and forecast is a replay's, and is not planned again.
     After a verdict on an island with feeders, the case is solved without that island, and its state records that.
+    ``check_islanded_feeders`` gets the names of the feeders that this disconnects, and may raise to prevent it.
     """
     if state and state.plan and state.plan.inputs_digest != compute_inputs_digest(identity):
         state = await executor.compute(partial(replace_plan_rows, index, state, None))
     bus_numbers: list[int] = []
+    connected_names = frozenset[str]()
     while True:
         if bus_numbers or (state and state.infeasible_bus_numbers):
             state = await executor.compute(partial(replace_island_rows, index, state, bus_numbers))
         case = await executor.compute(partial(create_case, index.header, forecast, state, identity))
+        names = frozenset(compress(index.header.feeder_names, case.forecast.feeders.get_service_flags().tolist()))
+        if check_islanded_feeders and connected_names - names:
+            await check_islanded_feeders(connected_names - names)
         try:
             return await _CaseWork(executor, Planner(index, forecast, state, case), previous, budget).find_outcome()
         except InfeasibleError as error:
             found = list_infeasible_island_buses(case.forecast, index.header, error.violations)
             if set(found) <= set(bus_numbers):
                 raise
-            bus_numbers = sorted({*bus_numbers, *found})
+            bus_numbers, connected_names = sorted({*bus_numbers, *found}), names
 
 
 class _CaseWork(Generic[Result_co]):

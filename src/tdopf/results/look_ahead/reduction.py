@@ -25,7 +25,6 @@ _MAX_GROUP_COUNT = 8  # Per feeder. Each group is a variable of the plan in ever
 # A battery that is this far below its capacity has no energy limit for _INSTANT_HOURS.
 _FULL_FRACTION, _INSTANT_HOURS = 1 - 1e-6, 1e-12
 _SAMPLED_POWERS_PU = (0.02, 0.1, 0.2, 0.4, 0.7, 1.0)  # Of an inverter with an efficiency curve.
-_CHECKED_LOAD_RATIO = 3.0  # A load of this multiple of both the present one and the model's gets a power flow.
 _DEVICE_FIELDS = ("device_setting", "device_setting_min", "device_setting_max")
 
 
@@ -38,7 +37,6 @@ class ReducedFeeder:
 
     has_regulator: bool
     in_service: BoolArray
-    is_load_ignored: BoolArray  # The feeder cannot carry the interval's load, so it has that of the preceding one.
     load_mva: ComplexArray
     q_range_mvar: FloatArray  # [(minimum, maximum), interval]
     der_group: IntegerArray  # Per DER: its group in this feeder, or BATTERY_GROUP.
@@ -65,15 +63,6 @@ def reduce_feeder(
     ]
     intervals[0] = replace(intervals[0], load_kw=binding.load_kw, load_kvar=binding.load_kvar)  # As measured.
     in_service, is_battery = np.array([each.in_service for each in intervals]), find_energy_limited(ders)
-
-    is_load_ignored, usual_kw = np.zeros_like(in_service), max(binding.load_kw.sum(), feeder.conditions.load_kw.sum())
-    for index in np.flatnonzero(
-        in_service & [each.load_kw.sum() > _CHECKED_LOAD_RATIO * usual_kw for each in intervals]
-    ).tolist():
-        finder = DutyFinder(is_battery, settings.emergency_limits, bus_voltage_pu)
-        if not finder.can_carry_load(models[index][1], intervals[index]):  # No result will have that load.
-            previous, is_load_ignored[index] = intervals[index - 1], True
-            intervals[index] = replace(intervals[index], load_kw=previous.load_kw, load_kvar=previous.load_kvar)
 
     def stack_field(name: str, factor: float | FloatArray = 1.0) -> FloatArray:
         values: FloatArray = np.array([getattr(each, name) for each in intervals]) * factor
@@ -119,7 +108,6 @@ def reduce_feeder(
     return ReducedFeeder(
         has_regulator=bool((binding.device_setting_min < binding.device_setting_max)[regulators].any()),
         in_service=in_service,
-        is_load_ignored=is_load_ignored,
         load_mva=np.array([each.load_kw.sum() + 1j * each.load_kvar.sum() for each in intervals]) * to_mw[:, 0],
         q_range_mvar=(q_kvar * to_mw).sum(axis=2),
         der_group=der_group,

@@ -64,18 +64,6 @@ def build_term_rows(
     return build_plan_rows(look_ahead_minutes, inputs_digest, [*names, *batteries], columns)
 
 
-def describe_ignored_loads(header: GridHeader, reduced: Sequence[ReducedFeeder], offsets: FloatArray) -> list[str]:
-    """Return a warning about the first feeder whose advisory load the plan has ignored."""
-    indices = [index for index, each in enumerate(reduced) if each.is_load_ignored.any()]
-    return [
-        f"the look-ahead plan ignores the load of feeder {header.feeder_names[index]} at offset_minutes "
-        f"{offsets[reduced[index].is_load_ignored.argmax()]:g}, because the feeder cannot carry it"
-        + f", and likewise for {len(indices) - 1} more"
-        * (len(indices) > 1)
-        for index in indices[:1]
-    ]
-
-
 def describe_imbalance(plan: Plan, offsets: FloatArray) -> list[str]:
     """Return a warning about the first advisory interval that no dispatch of ``plan`` can balance."""
     return [

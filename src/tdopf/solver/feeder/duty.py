@@ -31,7 +31,6 @@ DUTY_PRICE_PER_MWH = 300.0
 _PRICE_SCALE = 1 / DUTY_PRICE_PER_MWH
 # Hard limits are priced too, since the batteries may be unable to meet them.
 _HARD_LIMITS = EmergencyLimits(0.5, 1.5, 10.0, voltage_price_per_pu_h=2e6, overload_price_per_mvah=3e4)
-_CARRIED_VOLTAGE_PU, _CARRIED_LOADING = 0.8, 2.0  # No control brings a feeder back from beyond these.
 _WARM_BARRIER = 3e-3
 _INACTIVE_FRACTION = 0.01  # Of a battery's range: the barrier keeps it this far from its lower bound.
 # Of its range. The bus voltage may change, and a binding setpoint may deviate from the plan.
@@ -100,14 +99,6 @@ class DutyFinder:
             outputs_kw.append(highest_kw)
         return outputs_kw
 
-    def can_carry_load(self, formulation: Formulation, conditions: FeederConditions) -> bool:
-        """Return whether the feeder has a power flow with all DERs at full power, and is at least near hard limits."""
-        self._update_network(formulation, conditions)
-        if (flow := self._solve_flow(formulation, conditions, conditions.der_p_max_kw)) is None:
-            return False
-        bounds = LimitValues(np.full(1, _CARRIED_VOLTAGE_PU), np.full(1, np.inf), np.full(1, _CARRIED_LOADING))
-        return bool(self._limits) or not flow.values.find_exceeded_kinds(bounds, 0.0).any()
-
     def _is_free_of_duties(self, formulation: Formulation, conditions: FeederConditions) -> bool:
         self._update_network(formulation, conditions)
         return self._admits_full_charging(formulation, conditions)
@@ -149,17 +140,6 @@ class DutyFinder:
         self, formulation: Formulation, conditions: FeederConditions, p_kw: FloatArray
     ) -> BoolArray | None:
         """Return whether the power flow exceeds (lowest voltages, highest voltages, currents), or None without one."""
-        flow = self._solve_flow(formulation, conditions, p_kw)
-        lowest_pu, highest_pu = compute_voltage_bounds(conditions)
-        return (
-            None
-            if flow is None
-            else flow.values.find_exceeded_kinds(LimitValues(lowest_pu, highest_pu, np.ones(1)), 0.0)
-        )
-
-    def _solve_flow(
-        self, formulation: Formulation, conditions: FeederConditions, p_kw: FloatArray
-    ) -> StandaloneState | None:
         p_mw = p_kw / 1e3
         ratios = [each.values[each.present] for each in list_device_ranges(formulation, conditions)]
         control = np.concatenate([np.column_stack([p_mw, 0 * p_mw]).ravel(), [0.0], ratios])
@@ -168,8 +148,10 @@ class DutyFinder:
         flow = solve_power_flow(
             formulation, conditions, self._voltage, StandaloneState(control, self._currents, bounds, None)
         )
-        self._currents = flow.currents if flow else self._currents
-        return flow
+        if flow is None:
+            return None
+        self._currents = flow.currents
+        return flow.values.find_exceeded_kinds(bounds, 0.0)
 
     def _minimize_output(self, formulation: Formulation, conditions: FeederConditions) -> FloatArray | None:
         return self._minimize_cost(formulation, conditions, self._is_battery.astype(np.float64))

@@ -80,6 +80,13 @@ async def wait_for_obstruction(
     await asyncio.Event().wait()
 
 
+async def check_islanded_feeders(inputs: InputLoader, case: CaseRecord, feeder_names: frozenset[str]) -> None:
+    """Raise ``ObstructionError`` if contributed rows may be why the island of ``feeder_names`` cannot balance."""
+    if names := feeder_names & await _list_changed_feeders(inputs, case):
+        listed = ", ".join(f"feeder {name}" for name in sorted(names))
+        raise ObstructionError(f"infeasible: an island cannot balance with the rows of {listed}", names)
+
+
 def has_attempt_timed_out(
     previous: CaseRecord | None,
     elapsed_seconds: float,

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from contextlib import suppress
+from functools import partial
 
 from msgspec import json
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
 from tdopf.cluster.coordinator.cases.device_return import limit_device_positions
 from tdopf.cluster.coordinator.cases.evidence import FeederEvidence
-from tdopf.cluster.coordinator.cases.exclusion import wait_for_obstruction
+from tdopf.cluster.coordinator.cases.exclusion import check_islanded_feeders, wait_for_obstruction
 from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS, ClusterExecutor
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -169,16 +170,19 @@ class CaseRunner:
             self._evidence,
         )
         previous = None if must_start_cold(case) else warm_state.plan
-        is_published = False
+        is_published, has_contributions = False, case.kind is CaseKind.FORECAST and case.contribution_count > 0
+        check_island = partial(check_islanded_feeders, self._inputs, case) if has_contributions else None
 
         async def solve_and_commit() -> None:
             nonlocal is_published
-            outcome = await execute_case(executor, model.index, forecast, initial_state, identity, previous, budget)
+            outcome = await execute_case(
+                executor, model.index, forecast, initial_state, identity, previous, budget, check_island
+            )
             await self._commit_result(executor, outcome)
             is_published = True
 
         try:
-            if case.kind is CaseKind.FORECAST and case.contribution_count:
+            if has_contributions:
                 latest = self._grid.latest.case if self._grid.latest else None
                 obstruction = wait_for_obstruction(self._inputs, case, latest, budget, self._evidence)
                 await run_until_first_completes(solve_and_commit(), obstruction)
