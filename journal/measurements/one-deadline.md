@@ -51,4 +51,5 @@ The first runs above stall near their optimum. These are the iterations of the r
 | **1.5 on Q, and 0.15 on P** | 39 | 32 | 76 | 41 |
 
 With the last, the cost with penalties is 0.3-1.1% lower, and the largest unpriced excess differs by at most 0.002. It was adopted after the runs above, and **its effect on the latency was not measured.**
+Continued to its end, the solve of 16:50 has no unpriced excess after 92 iterations, and its prices after 129.
 A cold run has no such term, since it must remain the plain solve. The stall of that plain solve, 318 iterations above, is what stands in the way next.
