@@ -6,24 +6,31 @@ names; [docs/](../docs) describes the present.
 
 ## Open bugs
 
-These are open, partly fixed or kept. The [known issues](../docs/known-issues.md) give each open defect's trigger and remedy, and [one entry](bugs/sizes-of-open-defects.md) their observed sizes. Every other bug below is fixed.
+These are open, partly fixed or kept. The [known issues](../README.md#known-issues) give each open defect's trigger and remedy, and [one entry](bugs/sizes-of-open-defects.md) their observed sizes. Every other bug below is fixed.
 
 [antifloat-resonance-fails-release-check](bugs/antifloat-resonance-fails-release-check.md),
-[back-fed-delta-load-has-no-verdict](bugs/back-fed-delta-load-has-no-verdict.md),
 [band-search-exceeds-budget](bugs/band-search-exceeds-budget.md),
 [clock-jump-of-a-peer-sets-stale](bugs/clock-jump-of-a-peer-sets-stale.md),
-[collapse-with-delta-load](bugs/collapse-with-delta-load.md),
+[collapsing-outage-gets-no-redispatch](bugs/collapsing-outage-gets-no-redispatch.md),
+[contributed-advisory-row-costs-interval](bugs/contributed-advisory-row-costs-interval.md),
+[cut-short-replay-differs](bugs/cut-short-replay-differs.md),
 [feeder-warnings-reviewed](bugs/feeder-warnings-reviewed.md),
 [late-writes](bugs/late-writes.md),
+[many-interfaces-miss-deadline](bugs/many-interfaces-miss-deadline.md),
+[margin-shortfall-inflates-prices](bugs/margin-shortfall-inflates-prices.md),
+[marginal-feeder-sheds-neighbours](bugs/marginal-feeder-sheds-neighbours.md),
 [marginal-verdict-of-seed-9504](bugs/marginal-verdict-of-seed-9504.md),
 [marks-of-a-cut-off-group](bugs/marks-of-a-cut-off-group.md),
 [memory-per-blob](bugs/memory-per-blob.md),
+[mistaken-feeders-miss-deadline](bugs/mistaken-feeders-miss-deadline.md),
 [old-disk-images-and-late-host](bugs/old-disk-images-and-late-host.md),
 [old-gateway-confirms-withdrawal](bugs/old-gateway-confirms-withdrawal.md),
 [open-load-with-its-own-neutral](bugs/open-load-with-its-own-neutral.md),
 [open-solver-defects](bugs/open-solver-defects.md),
 [overload-and-dropped-connections](bugs/overload-and-dropped-connections.md),
+[overloaded-feeder-fails-grid-with-taps](bugs/overloaded-feeder-fails-grid-with-taps.md),
 [peak-missed-its-deadline](bugs/peak-missed-its-deadline.md),
+[plan-counts-on-refused-shedding](bugs/plan-counts-on-refused-shedding.md),
 [pv-not-curtailed-below-var-threshold](bugs/pv-not-curtailed-below-var-threshold.md),
 [ramps-hide-a-small-deficit](bugs/ramps-hide-a-small-deficit.md),
 [rated-bus-tie](bugs/rated-bus-tie.md),
@@ -31,7 +38,11 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 [ready-replica-lacks-restored-blobs](bugs/ready-replica-lacks-restored-blobs.md),
 [reboot-beside-a-dead-host](bugs/reboot-beside-a-dead-host.md),
 [replay-does-not-converge](bugs/replay-does-not-converge.md),
-[unstable-power-flow-within-limits](bugs/unstable-power-flow-within-limits.md)
+[solvable-outage-reported-as-collapse](bugs/solvable-outage-reported-as-collapse.md),
+[unbalanced-island-fails-grid](bugs/unbalanced-island-fails-grid.md),
+[unstable-power-flow-within-limits](bugs/unstable-power-flow-within-limits.md),
+[waiting-incumbent-lost-to-faults](bugs/waiting-incumbent-lost-to-faults.md),
+[wider-limit-strands-bus-voltage](bugs/wider-limit-strands-bus-voltage.md)
 
 ## Decisions
 
@@ -343,6 +354,8 @@ These are open, partly fixed or kept. The [known issues](../docs/known-issues.md
 - [One feeder's overvoltage sheds more of its neighbours' load than its own](bugs/marginal-feeder-sheds-neighbours.md)
 - [One overloaded feeder failed a grid with optimized taps](bugs/overloaded-feeder-fails-grid-with-taps.md)
 - [One operator's mistaken rows de-energised a whole island](bugs/contribution-de-energises-island.md)
+- [A back-fed delta load has no verdict](bugs/back-fed-delta-load-has-no-verdict.md)
+- [A collapsed feeder with a delta load can get no verdict](bugs/collapse-with-delta-load.md)
 
 ## Bugs found in 7f6e97a7
 

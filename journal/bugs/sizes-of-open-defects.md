@@ -1,6 +1,6 @@
 # Observed sizes of the open defects at d66f95d8
 
-The [known issues](../../docs/known-issues.md) give each defect's trigger and remedy. These are the exact conditions and the figures that were observed, mostly on single inputs.
+The [known issues](../../README.md#known-issues) give each defect's trigger and remedy. These are the exact conditions and the figures that were observed, mostly on single inputs.
 
 | Trigger | Observed |
 |---|---|

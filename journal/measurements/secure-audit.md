@@ -50,7 +50,7 @@ Even one grid needs 11 minutes on four busy cores for all ten faults, and about 
 | Two exclusions of contributions counted as interruptions, which drop the plan | Reading | 9ab465cb |
 | A batch's study that was interrupted twice lost its plan, so equal tables cost 9,609 and 9,524 $/h | Reading, then a directed test | 837bb712. That test then gave equal results |
 | The guarantees said that results under faults agree within the solver's tolerance, and that a failed case leaves every warm start unchanged. Neither holds for a plan | Reading | The guarantees now say so |
-| On two of three grids with 200 buses (seeds 302 and 305), the N-1 passes took about 190 iterations in most intervals, against 27-46 in the warm ones of the third. In the case that was examined, two outages bound, and one branch had a priced overload. 791859b1 does the same | The loop without a cluster | Open, and a [known issue](../../docs/known-issues.md#results-that-could-be-better). It has no test |
+| On two of three grids with 200 buses (seeds 302 and 305), the N-1 passes took about 190 iterations in most intervals, against 27-46 in the warm ones of the third. In the case that was examined, two outages bound, and one branch had a priced overload. 791859b1 does the same | The loop without a cluster | Open, and a [known issue](../../README.md#results-that-could-be-better). It has no test |
 
 No record had a violation of these rules, once two mistakes in the new checks were corrected: the plan's rows hid the initial state's, and a replay may round devices differently.
 
