@@ -9,6 +9,7 @@ Several feeders share the largest residual, and a slow solve can keep lowering i
 
 **Fix.** A stall can have several feeders as its cause. An attempt also has a [timeout](../../docs/contributions.md#timeout) again, which differs from the released one in three ways:
 it needs rows that change a value, it ends with the first solution, and it does not shorten the plan's time. All five forecasts are published.
+It first lacked the released margin of 1.5 on the estimate of another attempt, and an independent test lost 4 of 4 intervals that followed one of 38% of the deadline.
 
 **Test.** `test_case_whose_attempt_times_out_is_published_without_its_contributions` and `test_attempt_times_out_only_while_another_would_meet_the_deadline`.
 

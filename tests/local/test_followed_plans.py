@@ -264,10 +264,10 @@ def test_plan_curtails_no_more_than_its_feeder_can_import(tmp_path):
     assert read_column(results[5], "generators", "p_mw")[0] == pytest.approx(84, abs=0.15)
 
 
-def list_failed_intervals(grid, scales):
+def list_failed_intervals(grid, scales, count=None):
     failed = []
     with LocalSolver(grid, 1) as solver:
-        for index in range(len(scales)):
+        for index in range(count or len(scales)):
             rows = "".join(f"\n{5 * offset},bus.*,{scale}" for offset, scale in enumerate(scales[index:]))
             try:
                 solver.solve_forecast(
@@ -282,6 +282,22 @@ def test_plan_without_a_shortage_policy_gives_up_no_earlier_interval_for_a_surpl
     fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 150; mpc.gen(2, 9) = 20; mpc.gen(3, 9) = 0;"
     grid = read_two_bus_grid(tmp_path, fields, {"generator_ramps": "element,ramp_mw\ngen.1,2"})
     assert min(list_failed_intervals(grid, (1, 1.03, 1.06, 1.09, 1.09, 0.8, 0.8, 0.8))) == 5
+
+
+def test_infeasible_peak_does_not_cost_an_earlier_drop(tmp_path):
+    fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 130; mpc.gen(2, 9) = 30; mpc.gen(3, 9) = 0;"
+    fields += "mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 80 0; 2 0 0 2 80 0];"
+    grid = read_two_bus_grid(tmp_path, fields, {"generator_ramps": "element,ramp_mw\ngen.1,5"})
+    scales = [1] * 5 + [0.8] * 3 + [0.85] + [0.9] * 20 + [1.24] + [0.8] * 12
+    assert list_failed_intervals(grid, scales, count=6) == []
+
+
+def test_high_offer_is_not_mistaken_for_shed_load(tmp_path):
+    fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 130; mpc.gen(2, 9) = 30; mpc.gen(3, 9) = 0;"
+    fields += "mpc.gencost = [2 0 0 2 100 0; 2 0 0 2 1800 0; 2 0 0 2 1800 0];"
+    ramps = {"generator_ramps": "element,ramp_mw\ngen.1,5"}
+    grid = read_two_bus_grid(tmp_path, fields, ramps, shortage={"lost_load_price_per_mwh": 3500})
+    assert list_failed_intervals(grid, (1, 1, 1, 1, 1.2, 0.95)) == []
 
 
 def test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns(tmp_path):

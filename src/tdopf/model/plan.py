@@ -103,7 +103,7 @@ class Horizon:
     has_strict_ramp: BoolArray | None = None
     # [interval, generator]: the output of one that must rise as fast as it can, or NaN; see ``plan/serving.py``.
     serving_mw: FloatArray | None = None
-    surplus_price_factor: float = 1.0  # Of the price of lost load.
+    surplus_price_factor: FloatArray | float = 1.0  # Of the price of lost load, per interval.
     has_priced_duties: bool = False  # The feeders may exceed their normal limits, so no duty bounds a binding setpoint.
     has_margins: bool = False  # The advisory intervals allow for the errors of the plan; see ``plan/margins.py``.
 

@@ -108,12 +108,22 @@ def test_only_a_feeder_whose_own_residual_stalls_the_solve_obstructs_it(
         (10, 30, [0, 1, 2], 50),
         (10, 30, [3], 75),
         (20, 0, [], 60),
+        (38, 20, [3], None),
         (60, 20, [0], None),
         (95, 200, [0], 50),
         (None, 200, [0], 50),
         (None, 30, [0], None),
     ],
-    ids=["changed feeders", "other feeders", "no iteration", "slow hosts", "slow plan", "first", "cold start"],
+    ids=[
+        "changed feeders",
+        "other feeders",
+        "no iteration",
+        "no margin",
+        "slow hosts",
+        "slow plan",
+        "first",
+        "cold start",
+    ],
 )
 def test_attempt_times_out_only_while_another_would_meet_the_deadline(
     previous_seconds, iteration_count, feeder_indices, expected_seconds

@@ -52,6 +52,11 @@ def require_serving(model: HorizonModel, p_mw: FloatArray, price_per_mwh: FloatA
     return replace(horizon, serving_mw=np.where(is_serving, reached_mw, np.nan))
 
 
-def lower_surplus_price(horizon: Horizon) -> Horizon:
-    """Return the horizon in which a MW of surplus in all intervals costs less than a MW of shed load in any one."""
-    return replace(horizon, surplus_price_factor=0.5 * horizon.duration_hours.min() / horizon.duration_hours.sum())
+def lower_surplus_price(horizon: Horizon, first_index: int) -> Horizon:
+    """Return the horizon in which a MW of surplus from interval ``first_index`` on costs less than a MW of shed load.
+
+    An earlier surplus is no reason for that shedding, and keeps its price.
+    """
+    hours = horizon.duration_hours
+    factors = np.where(np.arange(len(hours)) < first_index, 1.0, 0.5 * hours.min() / hours.sum())
+    return replace(horizon, surplus_price_factor=factors)

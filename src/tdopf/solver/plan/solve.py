@@ -175,18 +175,23 @@ class _PlanSolve:
     def _serve_all_load(self, first: Solution) -> Solution:
         """Return a solution that sheds no load which a binding interval would serve, or else ``first``."""
         solution: Solution | None = first
+        first_index = first.model.interval_count
         for attempt in range(_SERVING_ATTEMPT_COUNT + 1):
             if not solution:
                 break
             model, values = solution.model, solution.compute_outputs_and_prices()
             if model.has_route or not (is_withheld := serving.find_withholding_intervals(model, *values)).any():
                 return solution
+            # A price can also be that of a high offer or of overloads.
+            if not (is_withheld := is_withheld & (solution.compute_unserved_power() > UNSERVED_TOLERANCE_MW)).any():
+                return solution
+            first_index = min(first_index, int(is_withheld.argmax()))
             # Without a policy, any shed load loses its interval, so none is worth arranging.
             if is_withheld[0] or not self._horizon.shortage or attempt == _SERVING_ATTEMPT_COUNT:
                 break
             model = HorizonModel(serving.require_serving(model, *values))
             solution = self._execute_run(Start.RESTRICTED, model, solution.get_dispatch())
-        model = HorizonModel(serving.lower_surplus_price(self._horizon), is_elastic=True)
+        model = HorizonModel(serving.lower_surplus_price(self._horizon, first_index), is_elastic=True)
         return self._execute_run(Start.REDUCED, model) or first
 
     def _omit_lost_intervals(self, first: Solution) -> Solution:

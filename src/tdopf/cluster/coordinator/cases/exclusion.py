@@ -33,6 +33,7 @@ _POLL_SECONDS = 0.05
 # The bounds of the time that an attempt leaves for one without contributions, as fractions of its budget.
 _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 0.25, 0.5
 _RESERVE_FACTOR = 2.0  # Of the estimated duration of that attempt.
+_RETRY_MARGIN = 1.5  # Unless this multiple of that estimate remains, the present attempt has the better chance.
 _SUSPECT_SHARE = 0.5  # With the largest residual in this part of the iterations, changed feeders get the upper bound.
 _COLD_ITERATION_COUNT = 50  # The estimate for a grid without a published forecast.
 TIMEOUT_FAILURE = "with the contributions, the case had no solution when only the time for another attempt remained"
@@ -108,7 +109,7 @@ def has_attempt_timed_out(
     if evidence.compute_residual_share(changed_names) < _SUSPECT_SHARE:
         needed_seconds = max(_RESERVE_FACTOR * retry_seconds, _MIN_RESERVE_FRACTION * budget_seconds)
         reserve_seconds = min(reserve_seconds, needed_seconds)
-    return retry_seconds < budget_seconds - elapsed_seconds <= reserve_seconds
+    return _RETRY_MARGIN * retry_seconds < budget_seconds - elapsed_seconds <= reserve_seconds
 
 
 async def _list_changed_feeders(inputs: InputLoader, case: CaseRecord) -> frozenset[str]:
