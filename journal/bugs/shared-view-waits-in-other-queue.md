@@ -6,8 +6,8 @@
 
 **Cause.** The cached computation is shared, and waited in the queue of the token that started it.
 
-**Fix.** Each request takes a turn of its own token, and then starts or joins the computation, which waits in no queue. The request takes 0.09 s.
+**Fix.** A request takes a turn of its own token to start the computation, which waits in no queue, and none to share it. The request takes 0.09 s.
 
 **Test.** `test_shared_derived_file_does_not_wait_in_another_tokens_queue`.
 
-**Cost.** A cached file now waits behind its own token's views too.
+**Failed attempt.** At first every request took a turn. An independent test then got 429 for up to 72 of one token's 200 readers (`test_readers_of_one_derived_file_are_not_refused`).

@@ -52,3 +52,17 @@ def test_shared_derived_file_does_not_wait_in_another_tokens_queue(monkeypatch):
 
     with ThreadPoolExecutor(1) as executor:
         asyncio.run(run_requests(executor))
+
+
+def test_readers_of_one_derived_file_are_not_refused(monkeypatch):
+    monkeypatch.setattr(derived_files, "derive_file", lambda *_: b"table")
+
+    async def run_requests(executor):
+        queues = TokenQueues("views", max_pending_count=10, turn_count=1)
+        cache = derived_files.DerivedFileCache(None, AsyncMock(), queues, executor)
+        cache.load_sources = AsyncMock(return_value=(None, None, {}))
+        PRINCIPAL.set(create_principal("readers", ["read"]))
+        assert await asyncio.gather(*(cache.read_file("case", "prices") for _ in range(200))) == [b"table"] * 200
+
+    with ThreadPoolExecutor(1) as executor:
+        asyncio.run(run_requests(executor))

@@ -27,7 +27,9 @@ class DerivedFileCache:
         self._read_cached_file = alru_cache(maxsize=8)(self._derive_file)  # Of a few megabytes.
 
     async def read_file(self, case: CaseRecord, file_name: str) -> bytes:
-        """Each request waits in its own token's queue. The computation is shared, so it waits in none."""
+        """Only a request that starts a computation takes a turn of its token. Others share that computation."""
+        if self._read_cached_file.cache_contains(case, file_name):
+            return await self._read_cached_file(case, file_name)
         async with self._view_queues.take_turn():
             return await self._read_cached_file(case, file_name)
 
