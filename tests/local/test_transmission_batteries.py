@@ -162,11 +162,27 @@ def solve_after_change(directory, capacities_kwh, changed_kwh, rows="", cost_ste
         ([78000, 45000], [0, 40000]),
         ([78000, 44000], [0, 40000]),
         ([80000, 60000], [0, 40000]),
-        ([44000, 45000], [40000, 0]),
+        ([44000, 45000], [0, 40000]),
+        ([80000, 82000], [0, 40000]),
+        ([80000, 142000], [0, 40000]),
+        ([44000, 78000], [40000, 0]),
     ],
 )
 def test_capacity_separates_equal_batteries_in_a_new_model(tmp_path, changed_kwh, expected_kwh):
     assert solve_after_change(tmp_path, [45000, 80000], changed_kwh) == approx(expected_kwh)
+
+
+@pytest.mark.parametrize(
+    ("capacities_kwh", "changed_kwh", "expected_kwh"),
+    [
+        ([80000, 78000], [78000, 76000], [40000, 0]),
+        ([80000, 72000], [70400, 63400], [40000, 0]),
+        ([45000, 47000], [43300, 45200, 20000], [40000, 0, 10000]),
+        ([45000, 80000], [45000, 70000, 20000], [40000, 0, 10000]),
+    ],
+)
+def test_batteries_that_fade_keep_their_order(tmp_path, capacities_kwh, changed_kwh, expected_kwh):
+    assert solve_after_change(tmp_path, capacities_kwh, changed_kwh) == approx(expected_kwh)
 
 
 def test_energy_must_be_stated_if_capacities_and_costs_give_different_matches(tmp_path):

@@ -1,7 +1,7 @@
 """Finds the generators of one model version in another, whose rows may have been inserted, removed or reordered."""
 
 import hashlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from operator import attrgetter
 from typing import NamedTuple
@@ -14,6 +14,8 @@ from tdopf.model.grid import GridHeader
 NO_MATCH = -1
 _DIGEST_BYTES = 6
 _CAPACITY_TOLERANCE = 0.1  # Relative. A battery's capacity fades by less between two model versions.
+_PROPORTION_TOLERANCE = 0.02  # Between the ratios of new to old capacities.
+_MAX_COMMON_CHANGE = 0.25  # Relative. Beyond it, equal ratios are more likely those of standard sizes.
 
 
 class GeneratorIdentity(NamedTuple):
@@ -73,7 +75,7 @@ def separate_by_capacity(
 ) -> tuple[list[GeneratorIdentity], list[GeneratorIdentity]]:
     """Add the capacity, NaN if there is none, to the limits of batteries that share a bus and their other limits.
 
-    A capacity close to a previous one counts as that one, and the order decides if it gives only such pairs.
+    A battery gets the capacity of the one that it continues.
     """
     sides, capacities_kwh = (list(present), list(previous)), (present_kwh, previous_kwh)
     groups = [
@@ -82,19 +84,37 @@ def separate_by_capacity(
     ]
     for key in groups[0].keys() & groups[1].keys():
         new, old = (kwh[group[key]] for kwh, group in zip(capacities_kwh, groups, strict=True))
-        is_close = np.isclose(new[:, None], old, rtol=_CAPACITY_TOLERANCE)
-        is_in_place = len(new) == len(old) and is_close.diagonal().all() and sorted(new) != sorted(old)
-        if is_close.size == 1 or is_in_place:
-            continue
-        nearest = old[np.abs(new[:, None] - old).argmin(axis=1)]
         # Costs that all of them share must not contradict the capacities.
         costs = {side[index].cost_digest for side, group in zip(sides, groups, strict=True) for index in group[key]}
-        for side, labels, group in zip(sides, (np.where(is_close.any(axis=1), nearest, new), old), groups, strict=True):
+        for side, labels, group in zip(sides, (_find_previous_capacities(new, old), old), groups, strict=True):
             for index, label in zip(group[key], labels.tolist(), strict=True):
                 side[index] = side[index]._replace(limits_digest=f"{side[index].limits_digest}/{label}")
                 if len(costs) == 1:
                     side[index] = side[index]._replace(cost_digest=f"{side[index].cost_digest}/{label}")
     return sides
+
+
+def _find_previous_capacities(present_kwh: FloatArray, previous_kwh: FloatArray) -> FloatArray:
+    """Pair the capacities one to one, and return the previous one of each of ``present_kwh``, or else its own.
+
+    Capacities that all change in proportion keep their order. Otherwise the closest pair first, and then equal indices.
+    """
+    present, previous, result_kwh = Counter(present_kwh.tolist()), Counter(previous_kwh.tolist()), present_kwh.copy()
+    if present <= previous or previous <= present:
+        return result_kwh
+    count = min(len(present_kwh), len(previous_kwh))
+    ratios = present_kwh[:, None] / previous_kwh
+    if count > 1 and np.ptp(ratios.diagonal()) < _PROPORTION_TOLERANCE and abs(ratios[0, 0] - 1) < _MAX_COMMON_CHANGE:
+        result_kwh[:count] = previous_kwh[:count]
+        return result_kwh
+    pairs = sorted((abs(ratio - 1), row != index, row, index) for (row, index), ratio in np.ndenumerate(ratios))
+    rows, indices = set[int](), set[int]()
+    for change, is_moved, row, index in pairs:
+        if (change <= _CAPACITY_TOLERANCE or not is_moved) and row not in rows and index not in indices:
+            result_kwh[row] = previous_kwh[index]
+            rows.add(row)
+            indices.add(index)
+    return result_kwh
 
 
 def list_possible_origins(
