@@ -4,10 +4,19 @@
 
 **Cause.** A plan shed load to get ready for a later surplus, which no binding interval does.
 
-**Fix.** `solver/plan/serving.py`. If a first run does so, further ones make the generators rise as fast as they can wherever load is shed. That leaves them unprepared, as without a plan. If that fails, or without `[shortage]`, the surplus is priced below any shedding.
+**Fix.** `solver/plan/serving.py`. If a first run does so, further ones make the generators rise as fast as they can wherever load is shed. That leaves them unprepared, as without a plan. If that fails, the first run stands. Without `[shortage]`, or if the binding interval sheds, the surplus is priced below any shedding.
 
-**Its regressions,** found by a second independent test. The lower price applied to all intervals, so an infeasible peak two hours ahead cost a feasible drop before it; it now begins with the first interval that sheds.
-A price above half that of lost load counted as shedding, although it was an offer's; the interval must now shed load. Their tests are `test_infeasible_peak_does_not_cost_an_earlier_drop` and `test_high_offer_is_not_mistaken_for_shed_load`.
+**Its regressions.** A second independent test lost intervals that b9ffad89 publishes in five ways. Each has a test in the same file.
+
+| Cause | Fix |
+|---|---|
+| The lower price applied to all intervals, so an infeasible peak two hours ahead cost a feasible drop before it | It begins with the first interval that sheds |
+| An offer above half the price of lost load counted as shedding | The interval must shed load |
+| Only the ramp margin needed the shedding | A run without margins comes first |
+| A unit that an N-1 limit holds counted as withheld, and the lower price followed the failed attempts | The first run stands |
+| A battery with a ramp limit was ramped to 0 MW for a lost interval | It is not idle there, so the plan may count on energy from that interval's surplus |
+
+The rule is a heuristic, and these fixes have had no independent test.
 
 **Open.** The rule does not cover batteries. Seed 2418 of the closed loops still sheds load and then loses an interval. It was not traced, and is an expected failure.
 

@@ -292,6 +292,39 @@ def test_infeasible_peak_does_not_cost_an_earlier_drop(tmp_path):
     assert list_failed_intervals(grid, scales, count=6) == []
 
 
+def test_ramped_battery_does_not_prepare_for_a_lost_interval(tmp_path):
+    fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 100; mpc.gen(2, 9) = 20; mpc.gen(2, 10) = -20; mpc.gen(3, 9) = 0;"
+    fields += "mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 0 0; 2 0 0 2 80 0];"
+    tables = {
+        "generator_ramps": "element,ramp_mw\ngen.1,5\ngen.2,2",
+        "batteries": "element,capacity_kwh,stored_kwh\ngen.2,80000,60000",
+    }
+    scales = [1.05] * 6 + [1.1, 1.15] + [0.7] * 6
+    assert list_failed_intervals(read_two_bus_grid(tmp_path, fields, tables), scales, count=8) == []
+
+
+def test_load_that_only_the_margin_sheds_does_not_cost_the_drop_after_it(tmp_path):
+    fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 130; mpc.gen(2, 9) = 20; mpc.gen(3, 9) = 0;"
+    fields += "mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 300 0; 2 0 0 2 300 0];"
+    grid = read_two_bus_grid(tmp_path, fields, {"generator_ramps": "element,ramp_mw\ngen.1,20"})
+    assert list_failed_intervals(grid, [1, 1, 1.1999] + [0.8] * 45, count=4) == []
+
+
+def test_unit_that_an_outage_limits_does_not_cost_the_drop_after_a_shortage(tmp_path):
+    fields = """
+    mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 1.05 0.95; 2 2 40 4 0 0 1 1 0 138 1 1.05 0.95;
+        3 2 130 15 0 0 1 1 0 138 1 1.05 0.95];
+    mpc.gen = [1 0 0 60 -60 1 100 1 130 0; 2 0 0 60 -60 1 100 1 80 0; 3 0 0 60 -60 1 100 1 30 0];
+    mpc.branch = [1 2 0.002 0.06 0 97 107 107 0 0 1; 2 3 0.002 0.06 0 114 125 125 0 0 1;
+        1 3 0.002 0.06 0 103 113 113 0 0 1];
+    mpc.gencost = [2 0 0 3 0.02 10 0; 2 0 0 3 0.02 30 0; 2 0 0 3 0.02 80 0];
+    """
+    ramps = {"generator_ramps": "element,ramp_mw\ngen.1,5\ngen.2,1\ngen.3,2"}
+    settings = {"shortage": {"lost_load_price_per_mwh": 1000}, "security": {"outages": ["branch.*"]}}
+    scales = 0.6353, 0.6366, 0.6371, 0.6336, 0.6373, 0.6782, 0.6196, 0.6202, 0.6174, 0.6199
+    assert list_failed_intervals(read_two_bus_grid(tmp_path, fields, ramps, **settings), scales, count=7) == []
+
+
 def test_high_offer_is_not_mistaken_for_shed_load(tmp_path):
     fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 130; mpc.gen(2, 9) = 30; mpc.gen(3, 9) = 0;"
     fields += "mpc.gencost = [2 0 0 2 100 0; 2 0 0 2 1800 0; 2 0 0 2 1800 0];"

@@ -166,7 +166,10 @@ class HorizonModel:
         for interval, table in enumerate(tables):
             own_mw = np.where(table.in_service, [table.p_min_mw, table.p_max_mw], 0.0)
             range_mw[:, interval, own] = own_mw[:, batteries.generator_index[own]]
-        range_mw[:, self.is_lost] = 0.0
+        is_idle = np.tile(self.is_lost[:, None], range_mw.shape[2])
+        # Ramping to 0 MW for a lost interval could lose the preceding ones.
+        is_idle[:, own] &= ~np.isfinite(self.horizon.ramp_mw_per_hour[batteries.generator_index[own]])
+        range_mw[:, is_idle] = 0.0
         charge_value = np.minimum(batteries.charge_value_per_mwh, batteries.discharge_cost_per_mwh)
         return replace(batteries, p_min_mw=range_mw[0], p_max_mw=range_mw[1], charge_value_per_mwh=charge_value)
 

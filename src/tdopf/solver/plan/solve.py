@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.plan import Horizon, Plan, PlanFailure, PlanFailureCause
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.interface import ConvergenceError, IterationReport, SolveError
@@ -63,6 +63,14 @@ def solve_plan(
     ends the attempts to improve its plan.
     """
     return _PlanSolve(horizon, warm_start, security, observe_iteration, options, iteration_budget).find_plan()
+
+
+def _find_withheld_load(solution: Solution) -> BoolArray:
+    """Select the intervals that shed load for a later surplus. A high price alone can be that of an offer."""
+    is_withheld = serving.find_withholding_intervals(solution.model, *solution.compute_outputs_and_prices())
+    if solution.model.has_route or not is_withheld.any():
+        return np.zeros_like(is_withheld)
+    return is_withheld & (solution.compute_unserved_power() > UNSERVED_TOLERANCE_MW)
 
 
 class _PlanSolve:
@@ -174,25 +182,28 @@ class _PlanSolve:
 
     def _serve_all_load(self, first: Solution) -> Solution:
         """Return a solution that sheds no load which a binding interval would serve, or else ``first``."""
-        solution: Solution | None = first
-        first_index = first.model.interval_count
-        for attempt in range(_SERVING_ATTEMPT_COUNT + 1):
-            if not solution:
+        if not (is_withheld := _find_withheld_load(first)).any():
+            return first
+        if self._horizon.has_margins:  # No interval sheds the load that only the margins need.
+            model = first.model.replace_horizon(replace(first.model.horizon, has_margins=False))
+            exact = self._execute_run(Start.RESTRICTED, model, first.get_dispatch())
+            if exact and not _find_withheld_load(exact).any():
+                return exact
+        # Without a policy, any shed load loses its interval, so none is worth arranging.
+        if is_withheld[0] or not self._horizon.shortage:
+            model = HorizonModel(serving.lower_surplus_price(self._horizon, int(is_withheld.argmax())), is_elastic=True)
+            return self._execute_run(Start.REDUCED, model) or first
+        solution = first
+        for _ in range(_SERVING_ATTEMPT_COUNT):
+            model = HorizonModel(serving.require_serving(solution.model, *solution.compute_outputs_and_prices()))
+            if not (restricted := self._execute_run(Start.RESTRICTED, model, solution.get_dispatch())):
                 break
-            model, values = solution.model, solution.compute_outputs_and_prices()
-            if model.has_route or not (is_withheld := serving.find_withholding_intervals(model, *values)).any():
+            solution = restricted
+            if not (is_withheld := _find_withheld_load(solution)).any():
                 return solution
-            # A price can also be that of a high offer or of overloads.
-            if not (is_withheld := is_withheld & (solution.compute_unserved_power() > UNSERVED_TOLERANCE_MW)).any():
-                return solution
-            first_index = min(first_index, int(is_withheld.argmax()))
-            # Without a policy, any shed load loses its interval, so none is worth arranging.
-            if is_withheld[0] or not self._horizon.shortage or attempt == _SERVING_ATTEMPT_COUNT:
+            if is_withheld[0]:
                 break
-            model = HorizonModel(serving.require_serving(model, *values))
-            solution = self._execute_run(Start.RESTRICTED, model, solution.get_dispatch())
-        model = HorizonModel(serving.lower_surplus_price(self._horizon, first_index), is_elastic=True)
-        return self._execute_run(Start.REDUCED, model) or first
+        return first
 
     def _omit_lost_intervals(self, first: Solution) -> Solution:
         """A smaller imbalance saves no interval, so nothing is spent on one that is far beyond the plan's errors."""
