@@ -37,6 +37,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [raw-stored-states](bugs/raw-stored-states.md),
 [ready-replica-lacks-restored-blobs](bugs/ready-replica-lacks-restored-blobs.md),
 [reboot-beside-a-dead-host](bugs/reboot-beside-a-dead-host.md),
+[rebuild-excludes-restored-contribution](bugs/rebuild-excludes-restored-contribution.md),
 [replay-does-not-converge](bugs/replay-does-not-converge.md),
 [solvable-outage-reported-as-collapse](bugs/solvable-outage-reported-as-collapse.md),
 [unbalanced-island-fails-grid](bugs/unbalanced-island-fails-grid.md),

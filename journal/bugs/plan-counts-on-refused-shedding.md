@@ -12,7 +12,7 @@
 |---|---|
 | The lower price applied to all intervals, so an infeasible peak two hours ahead cost a feasible drop before it | It begins with the first interval that sheds |
 | An offer above half the price of lost load counted as shedding | The interval must shed load |
-| Only the ramp margin needed the shedding | A run without margins comes first |
+| Only the ramp margin needed the shedding | A run without margins comes first. A drop with only 0.01 MW to spare, the plan's tolerance, was still lost |
 | A unit that an N-1 limit holds counted as withheld, and the lower price followed the failed attempts | The first run stands |
 | A battery with a ramp limit was ramped to 0 MW for a lost interval | It is not idle there, so the plan may count on energy from that interval's surplus |
 

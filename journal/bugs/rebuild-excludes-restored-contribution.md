@@ -11,3 +11,6 @@
 **Not changed.** `take-over` replaces the tokens too, and its pending rows of those tokens are excluded, with that reason.
 
 **Test.** `test_restored_rows_of_the_clusters_token_are_excluded_only_if_the_backup_lists_it_as_revoked`.
+
+**Open.** A later independent test showed that restored rows are also merged after a deliberate revocation that the backup predates, as in b9ffad89. A token's record does not say why it was replaced,
+so `restore` cannot tell the two apart (`test_restored_rows_are_excluded_if_their_token_was_revoked_after_the_backup`).

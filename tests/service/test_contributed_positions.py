@@ -2,6 +2,7 @@
 
 import pytest
 
+from tdopf.synthetic.generate import generate_grid
 from testbed.grids import write_grid_directory
 from testbed.service import format_interval, run_forecast
 
@@ -80,3 +81,14 @@ def test_wider_limit_does_not_move_a_bus_voltage_out_of_reach(run_intervals):
     table = "feeder,element,voltage_max_pu\nf,limits,{}\n"
     rows = dict.fromkeys(range(1, 5), table.format(1.05))
     run_intervals("max_voltage_change_pu = 0.005\n", [table.format(1.01).encode()] * 6, rows, load_model=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first interval checks the ends of the bus's range too")
+def test_true_position_is_merged_in_a_first_interval(client, tmp_path):
+    generate_grid(tmp_path, bus_count=30, feeder_count=6, node_range=(100, 300), forecast_count=1, process_count=1)
+    with (tmp_path / "grid.toml").open("a") as file:
+        file.write(f"{OPTIMIZED_CONTROLS}max_tap_moves = 2\n")
+    grid = client.add_grid(tmp_path).grid.name
+    rows = b"feeder,element,setting,hold,voltage_min_pu\nf0005,transformer.sub,0.9375,true,\nf0005,limits,,,0.94\n"
+    client.contribute_rows(grid, rows, format_interval(0))
+    assert run_forecast(client, grid, 0, b"feeder,element,scale\n,bus.*,0.8\n*,load.*,0.8\n").contribution_count == 1

@@ -66,6 +66,23 @@ def test_restored_rows_of_the_clusters_token_are_excluded_only_if_the_backup_lis
             assert dict(list_statuses(client, "main", "latest")) == {FEEDERS[0]: "merged", FEEDERS[1]: "excluded"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restoration detaches rows from their token")
+def test_restored_rows_are_excluded_if_their_token_was_revoked_after_the_backup(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster") as cluster,
+        Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        with Client(cluster.urls, cluster.tokens.submit, timeout=60) as operator:
+            operator.contribute_rows("main", encode_rows(FEEDERS[0], 0.5), format_interval(0))
+        run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
+        run_tdopf("token", "rotate", "submit", "--no-overlap", cluster=cluster)
+        client.delete_grid("main")
+        run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        publish_forecast(client, "main", 0)
+        assert list_statuses(client, "main", "latest") == [(FEEDERS[0], "excluded")]
+
+
 def test_replacement_of_a_token_is_reported_before_it_takes_effect(tmp_path, caplog):
     async def interrupt_replacement(context):
         transact = context.etcd.transact
