@@ -53,3 +53,16 @@ The first runs above stall near their optimum. These are the iterations of the r
 With the last, the cost with penalties is 0.3-1.1% lower, and the largest unpriced excess differs by at most 0.002. It was adopted after the runs above, and **its effect on the latency was not measured.**
 Continued to its end, the solve of 16:50 has no unpriced excess after 92 iterations, and its prices after 129.
 A cold run has no such term, since it must remain the plain solve. The stall of that plain solve, 318 iterations above, is what stands in the way next.
+
+## The cost of the fixes in the morning
+
+    python -m benchmarks.real_day --secure --feeders 2400 --seed 81177 --hours 11-11.25
+
+Three alternating runs of each commit on 32 idle cores, both with the benchmark of 4cfe4c94, its 100 contributions and the same grid. Every forecast had its plan, and none was cut short.
+
+| Commit | 11:00, cold, s | 11:05, s | 11:10, s |
+|---|---|---|---|
+| b9ffad89 | 40.4, 35.2, 36.3 | 14.2, 11.5, 12.3 | 9.3, 8.7, 8.1 |
+| 4cfe4c94 | 54.1, 51.9, 51.3 | 19.4, 17.7, 18.2 | 14.5, 13.4, 13.2 |
+
+**A warm forecast takes 1.54 times as long, and a cold one 1.43 times.** The second solve, the pricing run and the restoration of outages were not timed separately.
