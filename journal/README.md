@@ -13,6 +13,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [clock-jump-of-a-peer-sets-stale](bugs/clock-jump-of-a-peer-sets-stale.md),
 [collapsing-outage-gets-no-redispatch](bugs/collapsing-outage-gets-no-redispatch.md),
 [contributed-advisory-row-costs-interval](bugs/contributed-advisory-row-costs-interval.md),
+[contribution-de-energises-island](bugs/contribution-de-energises-island.md),
 [cut-short-replay-differs](bugs/cut-short-replay-differs.md),
 [feeder-warnings-reviewed](bugs/feeder-warnings-reviewed.md),
 [late-writes](bugs/late-writes.md),

@@ -14,3 +14,6 @@ exclude the rows.
 is that of the region's table.
 
 **Test.** `test_island_is_de_energised_only_if_it_cannot_balance_without_contributions`.
+
+**Open.** All changed feeders of the island are excluded. A second independent test showed that an island which needs a neighbour's correct rows is then de-energised, where b9ffad89 serves it (the test's case `needed neighbour`).
+Letting the verdict name the cause failed, because it names none of those feeders. The likely reason is that `[shortage]` has already de-energised the mistaken one, so those feeders are the next candidates to blame.

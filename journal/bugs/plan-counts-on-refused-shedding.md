@@ -16,7 +16,7 @@
 | A unit that an N-1 limit holds counted as withheld, and the lower price followed the failed attempts | The first run stands |
 | A battery with a ramp limit was ramped to 0 MW for a lost interval | It is not idle there, so the plan may count on energy from that interval's surplus |
 
-The rule is a heuristic, and these fixes have had no independent test.
+The rule is a heuristic. Of that test's 123 random loops, 15 now fail later than with b9ffad89, and 2 earlier instead of 6. One of those is `test_first_drop_is_published_although_the_second_is_lost`. Another loop sheds 15.8 MW instead of 5.0.
 
 **Open.** The rule does not cover batteries. Seed 2418 of the closed loops still sheds load and then loses an interval. It was not traced, and is an expected failure.
 

@@ -15,5 +15,7 @@ each battery the nearest previous capacity was not one to one, and a second inde
 Without names, some changes are undecidable, such as 40 and 42 MWh to 42 and 44 MWh, and a replacement inherits the energy of the
 battery that it replaces.
 
+A third test found that unequal fades exchanged two energies, so rows that each change by at most 10% keep their order too.
+
 **Test.** `test_capacity_separates_equal_batteries_in_a_new_model`, `test_batteries_that_fade_keep_their_order` and
 `test_energy_must_be_stated_if_capacities_and_costs_give_different_matches`.

@@ -327,6 +327,22 @@ def test_drop_with_a_hundredth_of_a_megawatt_to_spare_is_published(tmp_path):
     assert list_failed_intervals(grid, [1, 1, 1.1999] + [0.8] * 45, count=4) == []
 
 
+@mark_known_failure("the plan gives up a feasible drop before an infeasible one", AssertionError)
+def test_first_drop_is_published_although_the_second_is_lost(tmp_path):
+    fields = """
+    mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 1.05 0.95; 2 2 140 14 0 0 1 1 0 138 1 1.05 0.95];
+    mpc.gen = [1 0 0 60 -60 1 100 1 130 0; 2 0 0 60 -60 1 100 1 80 0; 2 0 0 60 -60 1 100 1 30 0;
+        2 0 0 60 -60 1 100 1 20 -20];
+    mpc.gencost = [2 0 0 3 0.02 10 0; 2 0 0 3 0.02 30 0; 2 0 0 3 0.02 80 0; 2 0 0 3 0 0 0];
+    """
+    tables = {
+        "generator_ramps": "element,ramp_mw\ngen.1,10\ngen.2,5\ngen.3,5\ngen.4,2",
+        "batteries": "element,capacity_kwh,stored_kwh\ngen.4,4000,2000",
+    }
+    scales = 0.8272, 0.8483, 0.8572, 0.9806, 0.8143, 0.6479, 0.6479
+    assert list_failed_intervals(read_two_bus_grid(tmp_path, fields, tables, shortage={}), scales, count=5) == []
+
+
 def test_unit_that_an_outage_limits_does_not_cost_the_drop_after_a_shortage(tmp_path):
     fields = """
     mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 1.05 0.95; 2 2 40 4 0 0 1 1 0 138 1 1.05 0.95;

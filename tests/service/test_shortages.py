@@ -103,9 +103,24 @@ def test_outages_that_island_a_feeder_shed_its_load(cluster, client, grid):
     assert publish_forecast(client, grid, 1).get_feeder_setpoints("radial").p_mw > 0
 
 
-@pytest.mark.parametrize(("p_min_mw", "expected_mw"), [(28.5, 0), (40, 29)])
+@pytest.mark.parametrize(
+    ("p_min_mw", "rows", "expected_mw"),
+    [
+        (28.5, "f1,load.*,0.001", 0),
+        (40, "f1,load.*,0.001", 29),
+        pytest.param(
+            29.5,
+            "f1,limits,,1.08,1.1\nf2,load.*,1.5",
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="all changed feeders of an island are excluded"
+            ),
+        ),
+    ],
+    ids=["load", "unbalanced", "needed neighbour"],
+)
 def test_island_is_de_energised_only_if_it_cannot_balance_without_contributions(
-    client, tmp_path, p_min_mw, expected_mw
+    client, tmp_path, p_min_mw, rows, expected_mw
 ):
     (tmp_path / "case.m").write_text(
         f"""mpc.version = '2'; mpc.baseMVA = 100;
@@ -121,10 +136,11 @@ def test_island_is_de_energised_only_if_it_cannot_balance_without_contributions(
     )
     (tmp_path / "feeders.csv").write_text("feeder,bus,model\nf1,3,f.dss\nf2,3,f.dss\nmain,2,f.dss\n")
     (tmp_path / "grid.toml").write_text(
-        f'name = "island-{expected_mw}"\ntransmission = "case.m"\nfeeders = "feeders.csv"\n[shortage]\n'
+        f'name = "island-{p_min_mw:.0f}-{len(rows)}"\ntransmission = "case.m"\nfeeders = "feeders.csv"\n[shortage]\n'
     )
     grid = client.add_grid(tmp_path).grid.name
-    client.contribute_rows(grid, b"feeder,element,scale\nf1,load.*,0.001\nmain,load.*,0.9\n", format_interval(0))
+    table = f"feeder,element,scale,voltage_min_pu,voltage_max_pu\n{rows}\nmain,load.*,0.9\n"
+    client.contribute_rows(grid, table.encode(), format_interval(0))
     result = publish_forecast(client, grid, 0, b"element,in_service\nbranch.2,false\n")
     assert result.summary.unserved_mw == pytest.approx(expected_mw, abs=1e-3)
-    assert dict(list_statuses(client, grid, "latest")) == {"f1": "excluded", "main": "merged"}
+    assert [feeder for feeder, status in list_statuses(client, grid, "latest") if status != "merged"] == ["f1"]

@@ -97,14 +97,17 @@ def separate_by_capacity(
 def _find_previous_capacities(present_kwh: FloatArray, previous_kwh: FloatArray) -> FloatArray:
     """Pair the capacities one to one, and return the previous one of each of ``present_kwh``, or else its own.
 
-    Capacities that all change in proportion keep their order. Otherwise the closest pair first, and then equal indices.
+    They keep their order if all change little or in proportion. Otherwise the closest pair first, then equal indices.
     """
     present, previous, result_kwh = Counter(present_kwh.tolist()), Counter(previous_kwh.tolist()), present_kwh.copy()
     if present <= previous or previous <= present:
         return result_kwh
     count = min(len(present_kwh), len(previous_kwh))
     ratios = present_kwh[:, None] / previous_kwh
-    if count > 1 and np.ptp(ratios.diagonal()) < _PROPORTION_TOLERANCE and abs(ratios[0, 0] - 1) < _MAX_COMMON_CHANGE:
+    is_proportional = np.ptp(ratios.diagonal()) < _PROPORTION_TOLERANCE
+    if count > 1 and abs(ratios.diagonal() - 1).max() <= (
+        _MAX_COMMON_CHANGE if is_proportional else _CAPACITY_TOLERANCE
+    ):
         result_kwh[:count] = previous_kwh[:count]
         return result_kwh
     pairs = sorted((abs(ratio - 1), row != index, row, index) for (row, index), ratio in np.ndenumerate(ratios))
