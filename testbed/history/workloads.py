@@ -64,8 +64,11 @@ class CorrectionWorkload(Workload):
 
     def run_cycle(self) -> None:
         audit = self.audit
-        earlier_id = audit.allocate_case_id()
-        withdrawal = audit.retry_request(Operation.WITHDRAW, self.submit_forecast().case_id)
+        for _ in range(4):  # A withdrawal gets 409 if the case is published first.
+            earlier_id = audit.allocate_case_id()
+            withdrawal = audit.retry_request(Operation.WITHDRAW, self.submit_forecast().case_id)
+            if withdrawal.is_success:
+                break
         # The earlier time is accepted if the withdrawal preceded the publication, and refused otherwise.
         audit.wait_for_case(audit.retry_request(Operation.SUBMIT, earlier_id, table=audit.tables[0], deadline=600.0))
         for table in audit.tables:
