@@ -16,6 +16,9 @@ optimum, run the day with --local --screen instead of --security.
 Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
 after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
 latency and iterations, and makes the exit status 1. The last form measures another version's cluster.
+
+Each forecast's line has its latency, the seconds of the work after its publication, for which the next forecast waits,
+the CPU time of its whole interval, and its objective and penalties.
 """
 
 import argparse
@@ -62,6 +65,7 @@ class Sample:
     is_lead_in: bool = False  # It only leads to the measured intervals.
     follows_trip: bool = False  # An outage begins with it, which no earlier forecast has announced.
     excluded_count: int = 0  # Of its contributions.
+    settling_seconds: float = 0.0  # Of the work between its publication and the next forecast.
 
     @property
     def is_cut_short(self) -> bool:
@@ -136,6 +140,7 @@ def run_intervals(
         if outcome.files:
             is_cold = False
             sample.phase_seconds, sample.excluded_count = outcome.phase_seconds, outcome.excluded_count
+            sample.settling_seconds = outcome.settling_seconds
             sample.summary = json.loads(outcome.files["summary.json"])
             sample.unpriced_counts = security.count_unpriced_violations(outcome.files)
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
@@ -149,8 +154,8 @@ def run_intervals(
 
 def format_sample(sample: Sample) -> str:
     details = sample.reason or (
-        f"{sample.iteration_count:4} iterations {sample.summary['gather_rounds']:4} rounds  "
-        f"{'warm' if sample.summary['warm_started'] else 'cold'} {sample.summary['objective']:14.2f} $/h  "
+        f"+{sample.settling_seconds:.1f} s {sample.core_seconds:4.0f} core-s  {sample.iteration_count:4} iterations  "
+        f"{sample.summary['objective']:.2f}+{sample.summary.get('penalty_cost', 0.0):.0f} $/h  "
         f"{sample.operations.get('tap steps', 0)} tap steps  {' '.join(sample.summary['solve_path'])}"
     )
     if sample.lacks_plan:
@@ -203,6 +208,7 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
             [sample.summary for sample in screened], [sample.unpriced_counts for sample in screened]
         )
     report["core-seconds per warm interval"] = summarize_values(sample.core_seconds for sample in warm)
+    report["work after a publication, s"] = summarize_values(sample.settling_seconds for sample in published)
     report["warm starts abandoned"] = sum(not sample.summary["warm_started"] for sample in warm if sample.summary)
     operations: Counter[str] = Counter()
     for sample in published:

@@ -55,6 +55,7 @@ class ClusterDriver:
         if latest.forecast_time != case.forecast_time:
             raise AssertionError(f"latest is {latest.forecast_time} after {case.case_id} was published")
         self._published_id = self._wait_until_replicated(self._published_id)
+        settling_seconds = time.perf_counter() - started - elapsed_seconds
         core_seconds = self._extrapolate_core_seconds(initial_cpu_seconds, started)
         result = self._client.get_result(self._grid, case.case_id)
         phase_seconds = {"ingest": ingest_seconds, **result.info.phase_seconds}
@@ -62,9 +63,8 @@ class ClusterDriver:
         files = {name: result.read_file(name) for name in RESULT_FILES}
         if VIOLATIONS_FILE in result.info.file_sizes:
             files[VIOLATIONS_FILE] = result.read_file(VIOLATIONS_FILE)
-        return Outcome(
-            elapsed_seconds, core_seconds, files, "", phase_seconds, started_at, case.excluded_contribution_count
-        )
+        details = phase_seconds, started_at, case.excluded_contribution_count, settling_seconds
+        return Outcome(elapsed_seconds, core_seconds, files, "", *details)
 
     def _extrapolate_core_seconds(self, initial_cpu_seconds: float, started: float) -> float:
         """Return the CPU time since ``started``, plus the idle cluster's for the rest of the interval."""

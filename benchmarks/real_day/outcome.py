@@ -15,3 +15,4 @@ class Outcome:
     phase_seconds: dict[str, float] = field(default_factory=dict)  # Empty without a cluster.
     started_at: float = math.nan  # The Unix time of the submission to a cluster.
     excluded_count: int = 0  # Of the contributions.
+    settling_seconds: float = 0.0  # After the publication, until the work for the next forecast has ended.

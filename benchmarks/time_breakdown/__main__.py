@@ -1,7 +1,7 @@
 """Where the latency of warm forecasts goes on a cluster of this machine, from the spans that its nodes log.
 
-    python -m testbed.real_day GRID_DIRECTORY --feeders 2400 --as-found
-    python -m benchmarks.time_breakdown GRID_DIRECTORY --hours 16.5-17.25
+    python -m testbed.real_day GRID_DIRECTORY --feeders 2400 --as-found --security --reserves --interfaces
+    python -m benchmarks.time_breakdown GRID_DIRECTORY --hours 16.75-17.1 --look-ahead 60 --contributions 100
 
 GRID_DIRECTORY may also be from `tdopf generate`. The first forecast is cold, and is not in the table. A row has the
 mean per forecast of the sum over a phase's rounds:
@@ -13,6 +13,13 @@ Why last        The last worker's delay after the median one: more CPU time in g
                 shard step; more waiting for a core; anything else, such as a late request or a fault.
 Request         From sending one request to a worker until its reply.
 Core-s          The CPU time of the workers' computation.
+
+Above each forecast's line are its solves and plans, each with its seconds and their parts:
+
+c  The coordinator alone: the master or the plan.
+f  The feeders: the count of rounds of steps / the seconds of all rounds.
+s  Screened outages, in complete screenings / seconds.
+v  Verified and stored solutions, which are the incumbents and the result / seconds.
 """
 
 import argparse
@@ -20,6 +27,7 @@ import math
 import os
 import subprocess
 import sys
+import time
 
 from benchmarks.real_day import cluster
 from benchmarks.real_day.outcome import Outcome
@@ -42,6 +50,7 @@ class TracedDriver:
 
     def __init__(self, driver: cluster.ClusterDriver, breakdown: Breakdown) -> None:
         self._driver, self._breakdown, self._directory = driver, breakdown, ClusterDirectory(driver.data_directory)
+        self.contribute_rows = driver.contribute_rows
         self._nodes = map_node_addresses(self._directory.read_config())
 
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
@@ -58,6 +67,7 @@ def main() -> None:
     add_workload_arguments(parser)
     parser.add_argument("--processes", type=int, help="workers; default: one per core")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.NAME=VALUE", help="a cluster setting")
+    parser.add_argument("--time-limit", type=float, default=math.inf, metavar="SECONDS", help="then submit no more")
     options = parser.parse_args()
     if len(options.hours) < 2:
         parser.error("--hours must include a cold forecast and a warm one")
@@ -67,7 +77,11 @@ def main() -> None:
 
     breakdown = Breakdown(measure_hardware(count_cores()), count_buses(options.grid_directory))
     with cluster.open_driver(options.grid_directory, options.processes, options.set) as driver:
-        latencies = list(solve_forecasts(TracedDriver(driver, breakdown), options))
+        driver.deadline_seconds, latencies, end_time = options.deadline, [], time.monotonic() + options.time_limit
+        for seconds in solve_forecasts(TracedDriver(driver, breakdown), options):
+            latencies.append(seconds)
+            if time.monotonic() > end_time:
+                break
     breakdown.print_report(latencies)
     sys.exit(math.inf in latencies)
 

@@ -39,12 +39,16 @@ class Hardware(NamedTuple):
     loaded: Rates  # Of each core while all are busy.
 
     def compute_limits(
-        self, factorized_nodes: float, bus_count: int, iteration_count: float, outage_count: float
+        self, factorized_nodes: float, bus_count: int, round_count: int, plan_iteration_count: int, outage_count: int
     ) -> dict[str, float]:
-        """Return the seconds of each part. The master's iterations are consecutive, and each uses one core."""
+        """Return the seconds of each part.
+
+        The master's iterations are consecutive, and each uses one core. So are the plan's, with a core per interval.
+        """
         return {
             "feeders": self.loaded.compute_seconds(_FEEDER_NODE, factorized_nodes) / self.core_count,
-            "master": self.alone.compute_seconds(_MASTER_BUS, bus_count * iteration_count),
+            "master": self.alone.compute_seconds(_MASTER_BUS, bus_count * round_count),
+            "plan": self.alone.compute_seconds(_MASTER_BUS, bus_count * plan_iteration_count),
             "screening": self.loaded.compute_seconds(_SCREENED_BUS, bus_count * outage_count) / self.core_count,
         }
 

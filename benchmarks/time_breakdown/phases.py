@@ -31,6 +31,7 @@ _SERIAL_PHASES = {"load": "load", "route": "load", "solve": "master", "verify": 
 @dataclass
 class Segment:
     phase: str
+    start: float
     seconds: float
     # From the segment's start until the replies of half, and of 90%, of the workers. Both are ``seconds`` if serial.
     half_seconds: float
@@ -106,7 +107,7 @@ class Timeline:
         for low, high in pairwise(sorted({start, *cuts, end})):
             name = next((span.fields["phase"] for span in phases if high <= span.end), "publish")
             name = "ingest" if high <= phases[0].start else _SERIAL_PHASES.get(name, name)
-            segments.append(segment := Segment(name, high - low, high - low, high - low))
+            segments.append(segment := Segment(name, low, high - low, high - low, high - low))
             self._account_states(segment, low, "serial")
         return segments
 
@@ -122,7 +123,7 @@ class Timeline:
                 finishes[worker] = min(max(span.end for span in overlapping), end) - start
         order = sorted(finishes, key=finishes.__getitem__)
         median, most, last = (order[math.ceil(rank * len(order)) - 1] for rank in (0.5, 0.9, 1.0))
-        segment = Segment(phase, end - start, finishes[median], finishes[most], request_seconds=request_seconds)
+        segment = Segment(phase, start, end - start, finishes[median], finishes[most], request_seconds=request_seconds)
         self._account_states(segment, start, "workers")
         (cpu, wall), (median_cpu, median_wall) = (self._sum_runs(each, start, end) for each in (last, median))
         longest, median_longest = (self._find_longest_item(each, start, end) for each in (last, median))

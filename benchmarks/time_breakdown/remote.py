@@ -49,6 +49,7 @@ class RecordingDriver:
         self._client, self._directory, self.run, self._options = client, directory, run, options
         self._grid = read_grid_definition(options.grid_directory).header.name
         self._driver = ClusterDriver(client, None, self._grid, directory.path)
+        self._driver.deadline_seconds, self.contribute_rows = options.deadline, self._driver.contribute_rows
 
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
         if self._options.wait_for_signal:

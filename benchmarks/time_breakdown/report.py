@@ -10,6 +10,7 @@ from benchmarks.measurement import summarize_values
 from benchmarks.real_day.outcome import Outcome
 from benchmarks.time_breakdown.limit import Hardware
 from benchmarks.time_breakdown.phases import CAUSES, STATES, Segment, Timeline
+from benchmarks.time_breakdown.stages import format_stage, list_stages
 
 _COLUMNS = ("Phase", "Count", "50%", "90%", "Last", "States, %", "Why last, ms", "Request p50; p99, ms", "Core-s")
 
@@ -19,12 +20,15 @@ class Window(NamedTuple):
 
     start: float
     end: float
-    iteration_count: int
+    plan_iteration_count: int
+    outage_count: int  # Of one complete screening.
 
     @classmethod
     def from_outcome(cls, outcome: Outcome) -> Self:
-        iteration_count = json.loads(outcome.files["summary.json"])["master_iterations"]
-        return cls(outcome.started_at, outcome.started_at + outcome.elapsed_seconds, iteration_count)
+        summary = json.loads(outcome.files["summary.json"])
+        plan_iteration_count = sum(int(stage.split(":")[-1]) for stage in summary["solve_path"] if "plan_" in stage)
+        outage_count = (summary.get("security_details") or {}).get("outage_count", 0)
+        return cls(outcome.started_at, outcome.started_at + outcome.elapsed_seconds, plan_iteration_count, outage_count)
 
 
 class Breakdown:
@@ -36,13 +40,21 @@ class Breakdown:
         self._limits: list[dict[str, float]] = []
 
     def add_forecast(self, timeline: Timeline, window: Window) -> None:
-        outage_count = sum(span.fields["outage_count"] for span in timeline.spans["shard"])
-        work = (timeline.count_factorized_nodes(), self._bus_count, window.iteration_count, outage_count)
-        self._segments.append(timeline.list_segments())
-        self._limits.append(self._hardware.compute_limits(*work))
+        """Also print the forecast's stages."""
+        segments, outage_count = (
+            timeline.list_segments(),
+            sum(s.fields["outage_count"] for s in timeline.spans["shard"]),
+        )
+        round_count = sum(segment.phase == "steps" for segment in segments)
+        work = timeline.count_factorized_nodes(), self._bus_count, round_count, window.plan_iteration_count
+        self._segments.append(segments)
+        self._limits.append(self._hardware.compute_limits(*work, outage_count))
+        print(" | ".join(format_stage(stage, window.outage_count) for stage in list_stages(timeline, segments)))
 
     def print_report(self, latencies: Sequence[float]) -> None:
         warm, limits, hardware = self._segments[1:], self._limits[1:], self._hardware
+        if not warm:
+            return
         print(format_table(warm))
         parts = {part: mean(each[part] for each in limits) for part in limits[0]}
         count, p50, _, largest = summarize_values(latencies[1:]).values()

@@ -17,6 +17,8 @@ def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("grid_directory", type=Path)
     parser.add_argument("--hours", type=parse_hours, default=parse_hours("16.5-17.25"), metavar="START-END")
     parser.add_argument("--look-ahead", type=int, default=0, metavar="MINUTES", help="only for the real day")
+    parser.add_argument("--contributions", type=int, default=0, metavar="COUNT", help="only for the real day")
+    parser.add_argument("--deadline", type=float, default=90.0, metavar="SECONDS", help="a long one shows whole solves")
 
 
 def count_buses(grid_directory: Path) -> int:
@@ -31,7 +33,9 @@ def solve_forecasts(driver: Any, options: argparse.Namespace) -> Iterator[float]
     """Yield each forecast's latency. A generated grid has its own times, and as many forecasts as ``--hours``."""
     directory = options.grid_directory
     if (directory / "real_day.json").exists():
-        samples = run_intervals(driver, RealDay(directory), options.hours, options.look_ahead)
+        samples = run_intervals(
+            driver, RealDay(directory), options.hours, options.look_ahead, contribution_count=options.contributions
+        )
         yield from (sample.latency_seconds for sample in samples)
         return
     series = ForecastSeries(directory, ForecastSchedule())

@@ -8,6 +8,7 @@ import pytest
 
 from benchmarks.time_breakdown.phases import Timeline
 from benchmarks.time_breakdown.spans import Span, measure_clock_offsets, read_spans, shift_span
+from benchmarks.time_breakdown.stages import format_stage, list_stages
 from tdopf.cluster.runtime.logs import JsonFormatter
 from tdopf.cluster.transport import trace
 
@@ -68,3 +69,11 @@ def test_spans_are_logged_only_at_level_debug(tmp_path, caplog, level, count):
     (path := tmp_path / "node.log").write_text("\n".join(map(JsonFormatter("storage-0").format, caplog.records)))
     spans = [(span.kind, span.process, span.fields["byte_count"], span.seconds > 1.9) for span in read_spans([path])]
     assert spans == [("write", "storage-0", 5, True)] * count
+
+
+def test_stages_separate_the_solves_and_the_plan():
+    phases = [("route", 0.5, 0.6), ("solve", 0.6, 4.25), ("plan", 4.25, 4.5), ("plan", 4.5, 5.0), ("route", 5.0, 5.25)]
+    spans = [Span("phase", "coordinator-0", start, end, {"phase": phase}) for phase, start, end in phases]
+    timeline = Timeline([*spans, *SPANS[1:]], WORKERS, 0.0, 6.0)
+    lines = [format_stage(stage, 1) for stage in list_stages(timeline, timeline.list_segments())]
+    assert lines == ["input 0.5", "solve 3.8 c0.7 f1/3.0", "plan 0.8 c0.8", "solve 1.0"]
