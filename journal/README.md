@@ -358,6 +358,8 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [One operator's mistaken rows de-energised a whole island](bugs/contribution-de-energises-island.md)
 - [A back-fed delta load has no verdict](bugs/back-fed-delta-load-has-no-verdict.md)
 - [A collapsed feeder with a delta load can get no verdict](bugs/collapse-with-delta-load.md)
+- [A fault campaign ended without a successful withdrawal](bugs/campaign-without-withdrawal.md)
+- [A write failed while `set-address` moved the storage nodes](bugs/write-fails-after-two-moves.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -2,14 +2,17 @@
 
 import asyncio
 import itertools
+import math
 import os
 import shutil
 from contextlib import suppress
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
+from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.growth_plan import plan_replica_step
 from tdopf.cluster.config.schema import Address, Role
 from tdopf.cluster.etcd.messages import EtcdError
@@ -87,6 +90,32 @@ def test_one_machine_becomes_three_hosts_and_can_then_be_lost(tmp_path, replica_
             check_writes(cluster.get_host("a"), refs)
         finally:
             cluster.destroy()
+
+
+def test_storage_calls_succeed_after_every_replica_has_left_a_cached_configuration(tmp_path, monkeypatch):
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES, replica_count=3) as cluster:
+        ref = cluster.run(lambda context: context.blobs.put(b"before"))
+        cluster.run(lambda context: context.blobs.advance_mark("main", 7))
+        monkeypatch.setattr(ClusterDirectory.get_config, "__defaults__", (math.inf,))
+        calls = [
+            (lambda blobs: blobs.put(b"before"), ref),
+            (lambda blobs: blobs.put_stripe(b"before", "case"), ref),
+            (lambda blobs: blobs.get(ref), b"before"),
+            (lambda blobs: blobs.get_many([ref]), [b"before"]),
+            (lambda blobs: blobs.retain([ref]), []),
+            (lambda blobs: blobs.read_marks(), {"main": 7}),
+            (lambda blobs: blobs.read_marks_of_every_group(), {"main": 7}),
+        ]
+
+        async def call_after_moves(context, index=0):
+            if index == len(calls):
+                return await set_host_address(context, "local", choose_loopback_hostname(), moves_gateways=False)
+            revision, (call, expected) = context.directory.get_config().revision, calls[index]
+            await asyncio.to_thread(cluster.run, partial(call_after_moves, index=index + 1))
+            assert context.directory.get_config().revision == revision
+            assert await call(context.blobs) == expected
+
+        cluster.run(call_after_moves)
 
 
 def test_address_that_the_host_lacks_and_a_host_that_cannot_reach_it_are_refused(tmp_path):

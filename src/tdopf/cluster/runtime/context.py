@@ -58,7 +58,9 @@ class ClusterContext:
 
     @cached_property
     def blobs(self) -> BlobClient:
-        return BlobClient(self.directory.get_config, self.rpc, self.rank_address, self._read_slow_host_names)
+        get_config = self.directory.get_config
+        reload_config = partial(get_config, max_age_seconds=0.0)
+        return BlobClient(get_config, self.rpc, self.rank_address, self._read_slow_host_names, reload_config)
 
     async def _read_slow_host_names(self) -> set[str]:
         return {host.name for host in await read_slow_hosts(self)}

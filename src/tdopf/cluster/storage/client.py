@@ -4,7 +4,8 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
-from functools import cache
+from functools import cache, partial
+from typing import TypeVar
 
 from tdopf.cluster.config.schema import Address, ClusterConfig, compute_majority
 from tdopf.cluster.storage import messages
@@ -32,6 +33,8 @@ _OTHER_GROUPS_TIMEOUT_SECONDS = 0.5
 _CONCURRENT_MIRROR_REPAIRS = 4
 _BLOBS_PER_RETAIN = 500
 
+Result = TypeVar("Result")
+
 
 class BlobClient:
     def __init__(
@@ -40,8 +43,10 @@ class BlobClient:
         rpc: RpcClient,
         rank_address: Callable[[Address], int] = lambda _: 0,
         read_slow_hosts: ReadSlowHosts | None = None,
+        reload_config: Callable[[], ClusterConfig] | None = None,
     ) -> None:
-        self._get_config = get_config
+        """``reload_config`` refreshes the cache of ``get_config``, if that has one."""
+        self._get_config, self._reload_config = get_config, reload_config or get_config
         self._rpc = rpc
         self._get_group = cache(lambda number: ReplicaGroup(get_config, number, rpc, read_slow_hosts))
         self._reader = BlobReader(rpc, rank_address)
@@ -53,14 +58,14 @@ class BlobClient:
 
     async def put(self, data: Buffer) -> BlobRef:
         """Return once a majority of one group has fsynced ``data``. A second group then receives its *mirror*."""
-        ref = await self._writer.write_blob(data)
+        ref = await self._retry_after_moves(partial(self._writer.write_blob, data))
         if self._held_refs is not None:
             self._held_refs.add(ref)
         return ref
 
     async def put_using_reserve(self, data: bytes) -> BlobRef:
         """Like ``put``, for the small blobs that garbage collection must write before it can free a full disk."""
-        return await self._writer.write_blob(data, uses_reserve=True)
+        return await self._retry_after_moves(partial(self._writer.write_blob, data, uses_reserve=True))
 
     async def put_many(self, blobs: Iterable[Buffer]) -> list[BlobRef]:
         return await map_concurrently(self.put, blobs, CONCURRENT_TRANSFERS)
@@ -70,27 +75,33 @@ class BlobClient:
 
         ``placement_key``, such as a case's ID, selects the group unless ``keep_connected`` has fixed one.
         """
-        return await self._writer.write_stripe(data, placement_key)
+        return await self._retry_after_moves(partial(self._writer.write_stripe, data, placement_key))
 
     async def get(self, ref: BlobRef) -> bytes:
         return await self.get_range(ref, 0, ref.size)
 
     async def get_many(self, refs: Iterable[BlobRef]) -> list[bytes]:
-        lookup = self._locate_blobs(refs := list(refs))
-        return await map_concurrently(
-            lambda ref: self._read_range(lookup, ref, 0, ref.size), refs, CONCURRENT_TRANSFERS
-        )
+        requested = list(refs)
+
+        def read_blobs() -> Awaitable[list[bytes]]:
+            lookup = self._locate_blobs(requested)
+            return map_concurrently(
+                lambda ref: self._read_range(lookup, ref, 0, ref.size), requested, CONCURRENT_TRANSFERS
+            )
+
+        return await self._retry_after_moves(read_blobs)
 
     async def get_range(self, ref: BlobRef, offset: int, length: int) -> bytes:
         """Return ``length`` bytes at ``offset``, verified against the digest, from any node that holds them."""
-        return await self._read_range(self._locate_blobs([ref]), ref, offset, length)
+        return await self._retry_after_moves(lambda: self._read_range(self._locate_blobs([ref]), ref, offset, length))
 
     async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
         """Restart the garbage collection grace period of ``refs``; return those that must be put again."""
         requested = list(refs)
         missing, errors = requested, []
         numbers = self._get_config().storage_groups
-        tasks = [asyncio.create_task(self._get_group(number).retain(missing)) for number in numbers]
+        calls = [partial(self._get_group(number).retain, requested) for number in numbers]
+        tasks = [asyncio.create_task(self._retry_after_moves(call)) for call in calls]
         try:
             for task in asyncio.as_completed(tasks):
                 try:
@@ -180,9 +191,13 @@ class BlobClient:
         self, method: Method[None, messages.Marks] = messages.READ_MARKS
     ) -> dict[str, int]:
         """Like ``read_marks``, but from a majority of each group."""
-        groups = map(self._get_group, self._get_config().storage_groups)
-        calls = [group.call_group(method, None, QUERY_TIMEOUT_SECONDS) for group in groups]
-        return messages.merge_marks(*[marks for call in calls for marks in await call.gather_majority()])
+
+        async def read_groups() -> dict[str, int]:
+            groups = map(self._get_group, self._get_config().storage_groups)
+            calls = [group.call_group(method, None, QUERY_TIMEOUT_SECONDS) for group in groups]
+            return messages.merge_marks(*[marks for call in calls for marks in await call.gather_majority()])
+
+        return await self._retry_after_moves(read_groups)
 
     async def check_writable(self) -> None:
         """Raise ``StorageUnavailableError`` unless a majority of some group has space for another write."""
@@ -217,6 +232,19 @@ class BlobClient:
             return BlobLookup(assumed_holders=self._list_addresses())
         return BlobLookup.query_nodes(config, self._rpc, refs)
 
+    async def _retry_after_moves(self, call: Callable[[], Awaitable[Result]]) -> Result:
+        """Repeat an idempotent ``call`` that has failed at addresses which the configuration no longer has.
+
+        Replicas move one at a time, but several can move during one call, or while the configuration is cached.
+        """
+        while True:
+            groups = self._get_config().storage_groups
+            try:
+                return await call()
+            except StorageUnavailableError:
+                if self._reload_config().storage_groups == groups:
+                    raise
+
     async def _read_range(self, lookup: BlobLookup, ref: BlobRef, offset: int, length: int) -> bytes:
         try:
             return await self._reader.read_range(lookup, ref, offset, length)
@@ -228,14 +256,18 @@ class BlobClient:
         self, method: Method[Request, Reply], request: Request, timeout: float
     ) -> list[asyncio.Future[Reply]]:
         """Return the calls to all storage nodes, once those to a majority of one group have succeeded."""
-        groups = map(self._get_group, self._get_config().storage_groups)
-        group_calls = [group.call_group(method, request, timeout) for group in groups]
-        attempts = [each.gather_majority for each in group_calls]
-        try:
-            await run_hedged(attempts, 0.0, (StorageUnavailableError,))
-        except AttemptsFailedError as error:
-            raise StorageUnavailableError(str(error)) from error
-        return [call for each in group_calls for call in each.calls.values()]
+
+        async def call_groups() -> list[asyncio.Future[Reply]]:
+            groups = map(self._get_group, self._get_config().storage_groups)
+            group_calls = [group.call_group(method, request, timeout) for group in groups]
+            attempts = [each.gather_majority for each in group_calls]
+            try:
+                await run_hedged(attempts, 0.0, (StorageUnavailableError,))
+            except AttemptsFailedError as error:
+                raise StorageUnavailableError(str(error)) from error
+            return [call for each in group_calls for call in each.calls.values()]
+
+        return await self._retry_after_moves(call_groups)
 
     async def _call_mark_quorum(self, method: Method[Request, Reply], request: Request, timeout: float) -> list[Reply]:
         """Return the replies of a majority of all storage nodes or, without one, of every node that answers in time.
