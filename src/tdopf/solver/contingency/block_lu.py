@@ -7,11 +7,23 @@ ancestors in the elimination tree; a forward substitution stays on it, and a bac
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import DTypeLike
 from scipy import sparse
 
 from tdopf.lanes import LANE_COUNT, allocate_lanes, convert_lanes, load_lanes, store_lanes
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.solver.contingency.block_pairs import (
+    PAIR_LENGTH,
+    add_pairs,
+    allocate_pairs,
+    create_mirrored_pair,
+    create_zero_pair,
+    get_first_block,
+    load_pair,
+    mirror_pair,
+    multiply_pairs,
+    store_pair,
+    subtract_pair_product,
+)
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.transmission.formulation import UnsignedArray
 
@@ -31,19 +43,23 @@ class BlockPattern(NamedTuple):
 class BlockMatrix(NamedTuple):
     """As factors, ``diagonal`` holds the pivots' inverses, and the others are unit triangular."""
 
-    diagonal: FloatArray
-    upper: FloatArray
-    lower: FloatArray  # The block (column, row) of each block of the pattern.
+    diagonal: FloatArray  # [row]: the pair of its block and that block's transpose.
+    # [block of the pattern]: the pair of the block (row, column) and the transpose of the block (column, row).
+    # One further pair is padding.
+    off_diagonal: FloatArray
 
 
 class LaneFactors(NamedTuple):
-    """Factors in the precision of the vectors. All lanes share them."""
+    """Factors in the precision of the vectors. All lanes share them. A block is the first four values of its row."""
 
     pattern: BlockPattern
     inverse: np.ndarray
     upper: np.ndarray
-    lower: np.ndarray
-    lower_by_column: np.ndarray
+    lower: np.ndarray  # Each block is transposed.
+
+
+def allocate_matrix(pattern: BlockPattern) -> BlockMatrix:
+    return BlockMatrix(allocate_pairs(len(pattern.row_start) - 1), allocate_pairs(len(pattern.block_column) + 1))
 
 
 @compile_inline
@@ -51,85 +67,168 @@ def _get_block(blocks: np.ndarray, index: Any) -> Block:
     return blocks[index, 0], blocks[index, 1], blocks[index, 2], blocks[index, 3]
 
 
-@compile_inline
-def _set_block(blocks: FloatArray, index: Any, value: Block) -> None:
-    blocks[index, 0], blocks[index, 1], blocks[index, 2], blocks[index, 3] = value
-
-
-@compile_inline
-def _multiply_blocks(a: Block, b: Block) -> Block:
-    return a[0] * b[0] + a[1] * b[2], a[0] * b[1] + a[1] * b[3], a[2] * b[0] + a[3] * b[2], a[2] * b[1] + a[3] * b[3]
-
-
-@compile_inline
-def _subtract_product(total: Block, a: Block, b: Block) -> Block:
-    first, second = total[0] - a[0] * b[0] - a[1] * b[2], total[1] - a[0] * b[1] - a[1] * b[3]
-    return first, second, total[2] - a[2] * b[0] - a[3] * b[2], total[3] - a[2] * b[1] - a[3] * b[3]
+def factor_matrix(pattern: BlockPattern, matrix: BlockMatrix) -> None:
+    """Overwrite ``matrix`` with its factors. Those of a singular matrix are not finite."""
+    _factor_rows(pattern, matrix, allocate_pairs(len(matrix.diagonal)), np.empty(len(matrix.diagonal), np.uint32))
 
 
 @compile_in_place
-def factor_matrix(pattern: BlockPattern, matrix: BlockMatrix) -> None:
-    """Overwrite ``matrix`` with its factors. Those of a singular matrix are not finite."""
-    start, column, (diagonal, upper, lower) = pattern.row_start, pattern.block_column, matrix
+def _factor_rows(
+    pattern: BlockPattern, matrix: BlockMatrix, pivots: FloatArray, block_of_column: UnsignedArray
+) -> None:
+    """Left-looking: each row reads its descendants and writes only itself."""
+    start, column, (diagonal, pairs) = pattern.row_start, pattern.block_column, matrix
     for row in range(len(diagonal)):
-        a, b, c, d = _get_block(diagonal, row)
-        scale = 1 / (a * d - b * c)
-        inverse = (d * scale, -b * scale, -c * scale, a * scale)
-        _set_block(diagonal, row, inverse)
-        for first in range(start[row], start[row + 1]):
+        for block in range(start[row], start[row + 1]):
             keep_loop_rolled()
-            _set_block(lower, first, _multiply_blocks(_get_block(lower, first), inverse))
-        for first in range(start[row], start[row + 1]):
-            left, right, pivot = _get_block(lower, first), _get_block(upper, first), column[first]
-            _set_block(diagonal, pivot, _subtract_product(_get_block(diagonal, pivot), left, right))
-            target = np.uint64(start[pivot])
-            for second in range(np.uint32(first + 1), start[row + 1]):
-                while column[target] != column[second]:
-                    target += np.uint64(1)
-                _set_block(upper, target, _subtract_product(_get_block(upper, target), left, _get_block(upper, second)))
-                below = _subtract_product(_get_block(lower, target), _get_block(lower, second), right)
-                _set_block(lower, target, below)
-                target += np.uint64(1)
-            _set_block(upper, first, _multiply_blocks(inverse, right))
+            block_of_column[column[block]] = block
+        pivot, entry, stop = load_pair(diagonal, row), pattern.column_start[row], pattern.column_start[row + 1]
+        while entry < stop:
+            if entry + 3 < stop and _is_supernode(pattern, entry, 4):
+                pivot, entry = _subtract_four_rows(pattern, pairs, pivots, block_of_column, entry, pivot), entry + 4
+            else:
+                pivot, entry = _subtract_row(pattern, pairs, pivots, block_of_column, entry, pivot), entry + 1
+        a, b, c, d = get_first_block(pivot)
+        scale = 1 / (a * d - b * c)
+        inverse = create_mirrored_pair((d * scale, -b * scale, -c * scale, a * scale))
+        store_pair(pivots, row, create_mirrored_pair((a, b, c, d)))
+        store_pair(diagonal, row, inverse)
+        for block in range(start[row], start[row + 1]):
+            keep_loop_rolled()
+            store_pair(pairs, block, multiply_pairs(inverse, load_pair(pairs, block)))
+
+
+@compile_inline
+def _is_supernode(pattern: BlockPattern, entry: Any, row_count: int) -> bool:
+    """Return whether the rows of ``row_count`` entries of one column have the same columns after that one."""
+    start, first_row = pattern.row_start, pattern.column_row[entry]
+    length = start[first_row + 1] - pattern.column_block[entry]
+    for offset in range(1, row_count):
+        row = pattern.column_row[entry + offset]
+        is_parent = pattern.block_column[start[pattern.column_row[entry + offset - 1]]] == row
+        if not is_parent or start[row + 1] - pattern.column_block[entry + offset] != length:
+            return False
+    return True
+
+
+@compile_inline
+def _compute_multiplier(pattern: BlockPattern, pairs: FloatArray, pivots: FloatArray, entry: Any) -> tuple[Any, Any]:
+    """Return the block of ``entry``, and the pair by which its row is multiplied."""
+    block = np.uint64(pattern.column_block[entry])
+    return block, multiply_pairs(mirror_pair(load_pair(pairs, block)), load_pair(pivots, pattern.column_row[entry]))
+
+
+@compile_inline
+def _subtract_row(
+    pattern: BlockPattern, pairs: FloatArray, pivots: FloatArray, block_of_column: UnsignedArray, entry: Any, pivot: Any
+) -> Any:
+    first, multiplier = _compute_multiplier(pattern, pairs, pivots, entry)
+    for block in range(np.uint32(first + np.uint64(1)), pattern.row_start[pattern.column_row[entry] + 1]):
+        keep_loop_rolled()
+        target = block_of_column[pattern.block_column[block]]
+        store_pair(pairs, target, subtract_pair_product(load_pair(pairs, target), multiplier, load_pair(pairs, block)))
+    return subtract_pair_product(pivot, multiplier, load_pair(pairs, first))
+
+
+@compile_inline
+def _subtract_four_rows(
+    pattern: BlockPattern, pairs: FloatArray, pivots: FloatArray, block_of_column: UnsignedArray, entry: Any, pivot: Any
+) -> Any:
+    rows = (
+        _compute_multiplier(pattern, pairs, pivots, entry),
+        _compute_multiplier(pattern, pairs, pivots, entry + 1),
+        _compute_multiplier(pattern, pairs, pivots, entry + 2),
+        _compute_multiplier(pattern, pairs, pivots, entry + 3),
+    )
+    first = rows[0][0]
+    for offset in range(np.uint64(1), np.uint64(pattern.row_start[pattern.column_row[entry] + 1]) - first):
+        keep_loop_rolled()
+        target = block_of_column[pattern.block_column[first + offset]]
+        store_pair(pairs, target, _subtract_four_products(load_pair(pairs, target), rows, pairs, offset))
+    return add_pairs(pivot, _subtract_four_products(create_zero_pair(), rows, pairs, np.uint64(0)))
+
+
+@compile_inline
+def _subtract_four_products(total: Any, rows: Any, pairs: FloatArray, offset: Any) -> Any:
+    total = subtract_pair_product(total, rows[0][1], load_pair(pairs, rows[0][0] + offset))
+    total = subtract_pair_product(total, rows[1][1], load_pair(pairs, rows[1][0] + offset))
+    total = subtract_pair_product(total, rows[2][1], load_pair(pairs, rows[2][0] + offset))
+    return subtract_pair_product(total, rows[3][1], load_pair(pairs, rows[3][0] + offset))
 
 
 def invert_selected(pattern: BlockPattern, factors: BlockMatrix) -> BlockMatrix:
     """Return the blocks of the inverse that are in ``pattern``, by Takahashi's recurrence."""
-    result = BlockMatrix(factors.diagonal.copy(), np.zeros_like(factors.upper), np.zeros_like(factors.lower))
+    result = allocate_matrix(pattern)
     _fill_selected_inverse(pattern, factors, result)
     return result
 
 
 @compile_in_place
 def _fill_selected_inverse(pattern: BlockPattern, factors: BlockMatrix, result: BlockMatrix) -> None:
-    start, column, (diagonal, upper, lower) = pattern.row_start, pattern.block_column, result
+    start, column, (diagonal, pairs) = pattern.row_start, pattern.block_column, result
     for row in range(len(diagonal) - 1, -1, -1):
+        own = load_pair(factors.diagonal, row)
         for first in range(start[row], start[row + 1]):
-            left, right, pivot = _get_block(factors.upper, first), _get_block(factors.lower, first), column[first]
-            upper_sum = _subtract_product(_get_block(upper, first), left, _get_block(diagonal, pivot))
-            lower_sum = _subtract_product(_get_block(lower, first), _get_block(diagonal, pivot), right)
+            factor, pivot = load_pair(factors.off_diagonal, first), column[first]
+            total = subtract_pair_product(load_pair(pairs, first), factor, load_pair(diagonal, pivot))
             source = np.uint64(start[pivot])
             for second in range(np.uint32(first + 1), start[row + 1]):
                 while column[source] != column[second]:
                     source += np.uint64(1)
-                above, below = _get_block(upper, source), _get_block(lower, source)
-                _set_block(upper, second, _subtract_product(_get_block(upper, second), left, above))
-                _set_block(lower, second, _subtract_product(_get_block(lower, second), below, right))
-                upper_sum = _subtract_product(upper_sum, _get_block(factors.upper, second), below)
-                lower_sum = _subtract_product(lower_sum, above, _get_block(factors.lower, second))
+                known = load_pair(pairs, source)
+                store_pair(pairs, second, subtract_pair_product(load_pair(pairs, second), factor, known))
+                other = load_pair(factors.off_diagonal, second)
+                total = add_pairs(total, subtract_pair_product(create_zero_pair(), other, mirror_pair(known)))
                 source += np.uint64(1)
-            _set_block(upper, first, upper_sum)
-            _set_block(lower, first, lower_sum)
-            _set_block(diagonal, row, _subtract_product(_get_block(diagonal, row), left, lower_sum))
+            store_pair(pairs, first, total)
+            own = subtract_pair_product(own, factor, mirror_pair(total))
+        store_pair(diagonal, row, own)
 
 
-def build_lane_factors(
-    pattern: BlockPattern, factors: BlockMatrix, dtype: DTypeLike, is_transposed: bool = False
-) -> LaneFactors:
-    inverse, upper, lower = (np.where(abs(blocks) < _NEGLIGIBLE_ENTRY, 0, blocks).astype(dtype) for blocks in factors)
-    if is_transposed:
-        inverse, upper, lower = (blocks.take([0, 2, 1, 3], axis=1) for blocks in (inverse, lower, upper))
-    return LaneFactors(pattern, inverse, upper, lower, lower.take(pattern.column_block, axis=0))
+@compile_in_place
+def solve_system(pattern: BlockPattern, factors: BlockMatrix, vector: FloatArray) -> None:
+    """Overwrite the right-hand side ``vector[row, 2]`` with the solution."""
+    start, column, (diagonal, pairs) = pattern.row_start, pattern.block_column, factors
+    for row in range(len(vector)):
+        top, bottom = vector[row, 0], vector[row, 1]
+        for block in range(start[row], start[row + 1]):
+            keep_loop_rolled()
+            vector[column[block], 0] -= pairs[block, 4] * top + pairs[block, 6] * bottom
+            vector[column[block], 1] -= pairs[block, 5] * top + pairs[block, 7] * bottom
+    for row in range(len(vector) - 1, -1, -1):
+        a, b, c, d = _get_block(diagonal, row)
+        first, second = a * vector[row, 0] + b * vector[row, 1], c * vector[row, 0] + d * vector[row, 1]
+        for block in range(start[row], start[row + 1]):
+            keep_loop_rolled()
+            (a, b, c, d), top, bottom = _get_block(pairs, block), vector[column[block], 0], vector[column[block], 1]
+            first, second = first - (a * top + b * bottom), second - (c * top + d * bottom)
+        vector[row, 0], vector[row, 1] = first, second
+
+
+def get_lane_factors(pattern: BlockPattern, factors: BlockMatrix) -> LaneFactors:
+    """Return float64 views of ``factors``."""
+    values = factors.off_diagonal.ravel()
+    upper, lower = (values[start : start - PAIR_LENGTH].reshape(-1, PAIR_LENGTH) for start in (0, PAIR_LENGTH // 2))
+    return LaneFactors(pattern, factors.diagonal, upper, lower)
+
+
+def convert_to_single(factors: LaneFactors) -> LaneFactors:
+    arrays = [np.empty((len(blocks), 4), np.float32) for blocks in factors[1:]]
+    for source, target in zip(factors[1:], arrays, strict=True):
+        _round_blocks(source, target)
+    return LaneFactors(factors.pattern, *arrays)
+
+
+def transpose_factors(factors: LaneFactors) -> LaneFactors:
+    return LaneFactors(factors.pattern, factors.inverse.take([0, 2, 1, 3], axis=1), factors.lower, factors.upper)
+
+
+@compile_in_place
+def _round_blocks(source: FloatArray, target: np.ndarray) -> None:
+    for block in range(len(target)):
+        for index in range(4):
+            value = source[block, index]
+            target[block, index] = 0.0 if abs(value) < _NEGLIGIBLE_ENTRY else value
 
 
 @compile_inline
@@ -179,7 +278,7 @@ def substitute_path_forward(factors: LaneFactors, path: UnsignedArray, vector: A
         top, bottom = load_lanes(vector, 2 * row), load_lanes(vector, 2 * row + 1)
         for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
             keep_loop_rolled()
-            target, (a, b, c, d) = 2 * pattern.block_column[block], _get_block(factors.lower, block)
+            target, (a, c, b, d) = 2 * pattern.block_column[block], _get_block(factors.lower, block)
             store_lanes(vector, target, load_lanes(vector, target) - a * top - b * bottom)
             store_lanes(vector, target + 1, load_lanes(vector, target + 1) - c * top - d * bottom)
 

@@ -4,7 +4,7 @@ import numpy as np
 from scipy import sparse
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
-from tdopf.solver.contingency.block_lu import build_lane_factors, solve_sparse_columns
+from tdopf.solver.contingency.block_lu import get_lane_factors, solve_sparse_columns, transpose_factors
 from tdopf.solver.contingency.cases import Cases
 from tdopf.solver.contingency.compensation import list_port_changes, solve_port_equations
 from tdopf.solver.contingency.island import Island
@@ -20,7 +20,7 @@ class OutageFactors:
 
     def __init__(self, island: Island, cases: Cases, indices: IntegerArray, branch_count: int) -> None:
         self._island, self._indices = island, indices
-        self._transposed = build_lane_factors(island.graph.pattern, island.factors, np.float64, is_transposed=True)
+        self._transposed = transpose_factors(get_lane_factors(island.graph.pattern, island.factors))
         changes = list_port_changes(island, cases, indices)
         self._port_row, is_open = changes.row, (changes.terminal >= 0).repeat(2, axis=1)
         # [case, port equation, (P, Q) of each end]: the right-hand side with the same effect on the intact network.

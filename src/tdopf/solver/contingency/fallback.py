@@ -9,6 +9,7 @@ from tdopf.model.contingency import OperatingPoint
 from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
 from tdopf.solver.contingency.cases import CaseBuilder, Cases
 from tdopf.solver.contingency.collapse_point import CollapsePoint, CollapseSearch
+from tdopf.solver.contingency.island import Island
 from tdopf.solver.contingency.mode_search import search_modes
 from tdopf.solver.contingency.power_flow import PowerFlowSolution, PowerFlowSolver, StepRules
 from tdopf.solver.contingency.voltage_controls import PowerFlowCase
@@ -27,22 +28,26 @@ class FallbackSolver:
         self._point, self._builder, self._model = point, builder, model._replace(generator_bus=model.generator_bus[:0])
         self._voltage_dependent_sources = list_voltage_dependent_limits(point.network).source
         x = np.column_stack([np.radians(point.solution.angle_deg), point.solution.voltage_pu]).ravel()
-        self._solver = PowerFlowSolver(self._model, x, options)
+        self._solver = PowerFlowSolver(x, options)
 
-    def solve_case(self, cases: Cases, index: int) -> PowerFlowSolution | None:
-        case, solver, step_limit = self._build_case(cases, index), self._solver, self._solver.options.iteration_limit
+    def solve_case(self, island: Island, cases: Cases, index: int) -> PowerFlowSolution | None:
+        case, solver, step_limit = (
+            self._build_case(island, cases, index),
+            self._solver,
+            self._solver.options.iteration_limit,
+        )
         for rules in (StepRules(step_limit), StepRules(step_limit, is_stabilized=True)):
             controls = solver.create_controls(case)
             if solution := solver.solve_case(case, controls, rules):
                 return solution
         return search_modes(solver, case, controls) if len(controls.buses) <= _SEARCHED_BUS_LIMIT else None
 
-    def find_collapse(self, cases: Cases, index: int, required_fraction: float) -> CollapsePoint | None:
-        case, solution, sources = self._build_case(cases, index), self._point.solution, self._builder.sources
+    def find_collapse(self, island: Island, cases: Cases, index: int, required_fraction: float) -> CollapsePoint | None:
+        case, solution, sources = self._build_case(island, cases, index), self._point.solution, self._builder.sources
         converter_mvar = () if solution.dc_line_power is None else solution.dc_line_power[:, 2:].T
         q_mvar = np.concatenate([solution.generator_q_mvar, *converter_mvar]) * self._find_running_sources(cases, index)
         q_pu = np.bincount(sources.bus, q_mvar, len(case.q_min)) / self._point.network.base_mva
-        lost_pu = (self._solver.compute_balance(case, self._solver.initial_x)[0] - 1j * q_pu) * case.is_energised
+        lost_pu = (self._solver.compute_balance(case, self._solver.initial_x) - 1j * q_pu) * case.is_energised
         smallest_width = _WIDTH_PER_TOLERANCE * self._solver.options.reactive_tolerance_pu
         return CollapseSearch(self._solver, case, lost_pu).find_collapse(required_fraction, smallest_width)
 
@@ -52,7 +57,7 @@ class FallbackSolver:
         is_running[cases.change_source[changes]] = cases.change_is_running[changes]
         return is_running
 
-    def _build_case(self, cases: Cases, index: int) -> PowerFlowCase:
+    def _build_case(self, island: Island, cases: Cases, index: int) -> PowerFlowCase:
         builder, sources, model, base_mva = (
             self._builder,
             self._builder.sources,
@@ -80,5 +85,6 @@ class FallbackSolver:
         model = model._replace(load=load, shunt=shunt, self_admittance=admittances[0], mutual_admittance=admittances[1])
         weight, limits = sum_by_bus(weight_mw), compute_limits(self._point.solution.voltage_pu)
         is_energised = builder.find_energised_buses(cases, index)
-        case = PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
+        outage = int(cases.outage[index])
+        case = PowerFlowCase(island, outage, model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
         return replace(case, compute_limits=compute_limits) if len(self._voltage_dependent_sources) else case

@@ -8,16 +8,19 @@ with the difference of the two states held constant. The lost element's terms ar
 branch are in proportion to the change of its state, so most of them are negligible.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
-from tdopf.solver.contingency.block_lu import build_lane_factors, solve_sparse_columns
+from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
+from tdopf.solver.contingency.block_lu import get_lane_factors, solve_sparse_columns, transpose_factors
 from tdopf.solver.contingency.cases import CaseBuilder, Cases
 from tdopf.solver.contingency.collapse_point import CollapsePoint
-from tdopf.solver.contingency.island import Island
+from tdopf.solver.contingency.island import Island, IslandNetwork
+from tdopf.solver.contingency.jacobian import JacobianState
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, keep_loop_rolled
+from tdopf.solver.transmission.equations import scale_complex
 from tdopf.solver.transmission.formulation import Formulation
 
 VOLTAGE_PER_POWER = 0.05  # The ratio of a dispatch's usual changes, which makes the terms of a correction comparable.
@@ -25,29 +28,34 @@ _SETPOINT_TOLERANCE_PU = 1e-5  # A bus that is farther from its setpoint is at a
 _LARGEST_RESERVE_SHARE = 100.0  # The shares of the slack have no derivative where the reserves vanish.
 
 
+class _Changes(NamedTuple):
+    """The derivatives of the balances before an outage, less those after it. A lost element has none."""
+
+    by_branch: ComplexArray  # [branch, end, (angle difference, from voltage, to voltage)]
+    by_voltage: ComplexArray  # Per row, of its shunt.
+    lost_output: FloatArray  # [source, (P, Q)]: the part of a change before the outage that does not persist after it.
+
+
 class Gradients(NamedTuple):
-    """Per pair and per unit, without the gradient of the monitored value in the intact network."""
+    """Per pair and per unit, without the gradient of the monitored value in the intact network.
+
+    Its terms other than those of the lost branch are ``adjoint`` times ``changes``.
+    """
 
     by_lost_branch: ComplexArray  # [pair, end, (P, Q)], by the power into it.
-    by_branch: ComplexArray  # [pair, branch, (angle difference, from voltage, to voltage)]
-    by_voltage: ComplexArray  # [pair, bus]
-    by_source: ComplexArray  # [pair, source, (P, Q)]
-    branch: IntegerArray  # The network's row of each index on those axes.
-    bus: IntegerArray
-    source: IntegerArray
+    adjoint: ComplexArray  # [pair, row, (P, Q)]
+    monitored_terminal: IntegerArray  # Per pair: the network's index, or -1.
+    changes: _Changes
+    island: Island
 
 
 class _SolvedCase(NamedTuple):
-    """By the rows, terminals and sources of its island. A lost bus keeps its voltage, and has no branch."""
+    """By the rows, branches and sources of its island. A lost bus keeps its voltage, and has no branch."""
 
+    state: JacobianState
     voltage_pu: FloatArray
-    is_live: BoolArray
-    is_holding: BoolArray
-    is_closed: BoolArray
-    own_power: ComplexArray
-    transfer: ComplexArray
     weight: FloatArray
-    lost_output: FloatArray  # [source, (P, Q)]: the part of a change before the outage that does not persist after it.
+    changes: _Changes
 
 
 def compute_gradients(
@@ -61,10 +69,8 @@ def compute_gradients(
 ) -> Gradients:
     """Return those of ``terminals``, and then of ``buses``, in the ``case`` whose solution is ``phasor``."""
     graph, solved = island.graph, _describe_solution(builder, island, cases, case, phasor)
-    local = graph.local_terminal[terminals]
-    after = _differentiate_power(island, solved.own_power, solved.transfer, solved.voltage_pu)
-    adjoint = _solve_adjoints(island, solved, local, after[local], graph.row_of_bus[buses])
-    return _apply_adjoints(island, cases, case, solved, adjoint, local)
+    adjoint = _solve_adjoints(island, solved, graph.local_terminal[terminals], graph.row_of_bus[buses])
+    return _create_gradients(island, cases, case, solved, adjoint, np.append(terminals, np.full(len(buses), -1)))
 
 
 def compute_margin_gradients(
@@ -77,8 +83,8 @@ def compute_margin_gradients(
     """
     graph, fraction, lost_pu = island.graph, point.fraction, point.lost_pu[island.graph.bus]
     solved = _describe_solution(builder, island, cases, case, point.voltage_pu, (1 - fraction) * lost_pu.real.sum())
-    solved = solved._replace(is_holding=point.holds_voltage[graph.bus])
-    direction = point.direction[graph.bus] * np.column_stack([solved.is_live, solved.voltage_pu])
+    solved = solved._replace(state=solved.state._replace(is_holding=point.holds_voltage[graph.bus]))
+    direction = point.direction[graph.bus] * np.column_stack([solved.state.is_live, solved.voltage_pu])
     adjoint = _solve_columns(island, solved, sparse.csc_array(np.append(direction, [0.0, 0.0])[:, None]))[0]
     if point.limited_bus is None:
         row = int(np.hypot(*adjoint.T).argmax())
@@ -92,8 +98,8 @@ def compute_margin_gradients(
     margin_pu = (fraction - required_fraction) * (adjoint.ravel() @ lost_pu.view(float)) - abs(point.excess_pu)
     # The injections that replace a part of the lost elements change with them.
     is_stopped = np.isin(island.source_rows, _list_stopped_sources(cases, case))
-    solved.lost_output[is_stopped] *= required_fraction
-    gradients = _apply_adjoints(island, cases, case, solved, adjoint[None].astype(complex), np.empty(0, np.int64))
+    solved.changes.lost_output[is_stopped] *= required_fraction
+    gradients = _create_gradients(island, cases, case, solved, adjoint[None].astype(complex), np.array([-1]))
     gradients = gradients._replace(by_lost_branch=required_fraction * gradients.by_lost_branch)
     return int(graph.bus[row]), float(margin_pu), gradients
 
@@ -105,31 +111,105 @@ def list_gradient_terms(
 
     The variables are the master's. ``model`` may lack the converters.
     """
-    by_branch, by_voltage, by_source = gradients.by_branch, gradients.by_voltage, gradients.by_source
-    by_difference = abs(by_branch[..., 0]) + abs(by_branch[..., 1] - by_branch[..., 2]) / 2
-    by_mean = abs(by_branch[..., 1] + by_branch[..., 2])
-    size = np.hstack(
-        [
-            by_difference / abs(model.mutual_admittance[2 * gradients.branch]) + VOLTAGE_PER_POWER * by_mean,
-            VOLTAGE_PER_POWER * abs(by_voltage),
-            abs(by_source).sum(axis=2),
-        ]
+    island, graph = gradients.island, gradients.island.graph
+    row_count, branch_count, source_row = (
+        len(graph.bus),
+        len(graph.branch),
+        island.sources.site_row[island.sources.site],
     )
-    if term_limit < size.shape[1]:
-        threshold = np.maximum(threshold, np.partition(size, -term_limit - 1, axis=1)[:, -term_limit - 1])
-    parts = np.split(size > threshold[:, None], np.cumsum([len(gradients.branch), len(gradients.bus)]), axis=1)
-    (branch_pair, branch), (bus_pair, bus), (source_pair, source) = map(np.nonzero, parts)
-    ends = model.terminal_bus.reshape(-1, 2)[gradients.branch[branch]].astype(np.int64)
-    by_output, generator = by_source[source_pair, source], gradients.source[source]
+    element_count, parts = branch_count + row_count + len(source_row), []
+    terms = _Terms(np.empty(element_count, np.int64), np.empty(element_count), np.empty((element_count, 3), complex))
+    elements = _Elements(graph.branch, graph.branch_rows, island.series_impedance, source_row)
+    for index, (adjoint, terminal) in enumerate(zip(gradients.adjoint, gradients.monitored_terminal, strict=True)):
+        size = terms.size[: _fill_terms(elements, gradients.changes, adjoint, terminal, threshold[index], terms)]
+        smallest_size = np.partition(size, -term_limit - 1)[-term_limit - 1] if term_limit < len(size) else -np.inf
+        kept = np.flatnonzero(size > smallest_size)
+        parts.append((np.full(len(kept), index), terms.element[kept], terms.coefficients[kept]))
+    pair, element, coefficients = map(np.concatenate, zip(*parts, strict=True))
+    is_branch, is_source = element < branch_count, element >= branch_count + row_count
+    is_bus = ~(is_branch | is_source)
+    ends = graph.bus[graph.branch_rows[element[is_branch]]].astype(np.int64)
+    by_output, generator = (
+        coefficients[is_source, :2],
+        island.source_rows[element[is_source] - branch_count - row_count],
+    )
     by_output[:, 0] += np.append(model.q_per_p, 0.0).take(generator, mode="clip") * by_output[:, 1]
     variables = [
         2 * ends[:, [0, 1, 0, 1]] + [0, 0, 1, 1],
-        2 * gradients.bus[bus] + 1,
+        2 * graph.bus[element[is_bus] - branch_count] + 1,
         2 * len(model.load) + 3 * generator[:, None] + [0, 1],
     ]
-    values = [by_branch[branch_pair, branch][:, [0, 0, 1, 2]] * [1, -1, 1, 1], by_voltage[bus_pair, bus], by_output]
-    pair = np.concatenate([branch_pair.repeat(4), bus_pair, source_pair.repeat(2)])
+    values = [coefficients[is_branch][:, [0, 0, 1, 2]] * [1, -1, 1, 1], coefficients[is_bus, 0], by_output]
+    pair = np.concatenate([pair[is_branch].repeat(4), pair[is_bus], pair[is_source].repeat(2)])
     return pair, np.concatenate(variables, axis=None), np.concatenate(values, axis=None)
+
+
+class _Elements(NamedTuple):
+    branch: IntegerArray
+    branch_rows: IntegerArray
+    series_impedance: FloatArray
+    source_row: IntegerArray
+
+
+class _Terms(NamedTuple):
+    element: IntegerArray  # An index into the island's branches, then its rows, then its sources.
+    size: FloatArray
+    coefficients: ComplexArray  # [term, 3], of which a bus has one and a source has two.
+
+
+@compile_inline
+def _compute_magnitude(value: complex) -> Any:
+    return np.sqrt(value.real**2 + value.imag**2)
+
+
+@compile_inline
+def _apply_adjoint(adjoint: ComplexArray, row: Any, change: complex) -> complex:
+    by_p, by_q = adjoint[row, 0], adjoint[row, 1]
+    return complex(by_p.real * change.real + by_q.real * change.imag, by_p.imag * change.real + by_q.imag * change.imag)
+
+
+@compile_inline
+def _add_term(terms: _Terms, count: int, element: int, size: float, coefficients: Any) -> int:
+    terms.element[count], terms.size[count] = element, size
+    terms.coefficients[count, 0], terms.coefficients[count, 1], terms.coefficients[count, 2] = coefficients
+    return count + 1
+
+
+@compile_in_place
+def _fill_terms(
+    elements: _Elements, changes: _Changes, adjoint: ComplexArray, terminal: int, threshold: float, terms: _Terms
+) -> int:
+    """Write one pair's terms with a size above ``threshold`` into ``terms``, and return their count."""
+    count, branch_count, row_count = 0, len(elements.branch), len(adjoint)
+    for branch in range(branch_count):
+        by_angle = by_from = by_to = 0j
+        for end in range(2):
+            row, change = elements.branch_rows[branch, end], changes.by_branch[branch, end]
+            by_angle += _apply_adjoint(adjoint, row, change[0])
+            by_from += _apply_adjoint(adjoint, row, change[1])
+            by_to += _apply_adjoint(adjoint, row, change[2])
+            if 2 * elements.branch[branch] + end == terminal:
+                by_angle, by_from, by_to = by_angle - change[0], by_from - change[1], by_to - change[2]
+        by_difference = _compute_magnitude(by_angle) + _compute_magnitude(by_from - by_to) / 2
+        size = by_difference * elements.series_impedance[branch] + VOLTAGE_PER_POWER * _compute_magnitude(
+            by_from + by_to
+        )
+        if size > threshold:
+            count = _add_term(terms, count, branch, size, (by_angle, by_from, by_to))
+    for row in range(row_count):
+        by_voltage = _apply_adjoint(adjoint, row, changes.by_voltage[row])
+        size = VOLTAGE_PER_POWER * _compute_magnitude(by_voltage)
+        if size > threshold:
+            count = _add_term(terms, count, branch_count + row, size, (by_voltage, 0j, 0j))
+    for source, row in enumerate(elements.source_row):
+        by_p, by_q = (
+            -adjoint[row, 0] * changes.lost_output[source, 0],
+            -adjoint[row, 1] * changes.lost_output[source, 1],
+        )
+        size = _compute_magnitude(by_p) + _compute_magnitude(by_q)
+        if size > threshold:
+            count = _add_term(terms, count, branch_count + row_count + source, size, (by_p, by_q, 0j))
+    return count
 
 
 def _list_stopped_sources(cases: Cases, case: int) -> IntegerArray:
@@ -137,28 +217,11 @@ def _list_stopped_sources(cases: Cases, case: int) -> IntegerArray:
     return cases.change_source[changes][~cases.change_is_running[changes]]
 
 
-def _apply_adjoints(
-    island: Island, cases: Cases, case: int, solved: _SolvedCase, adjoint: ComplexArray, local: IntegerArray
+def _create_gradients(
+    island: Island, cases: Cases, case: int, solved: _SolvedCase, adjoint: ComplexArray, terminals: IntegerArray
 ) -> Gradients:
-    """``local`` has the island's terminals whose powers are the first pairs."""
-    graph, base_voltage_pu = island.graph, np.abs(island.network.base_voltage)
-    before = _differentiate_power(island, island.own_power, island.transfer, base_voltage_pu)
-    after = _differentiate_power(island, solved.own_power, solved.transfer, solved.voltage_pu)
-    change = solved.is_closed[:, None] * before - after
-    by_terminal = adjoint[:, graph.near_row, :1] * change.real + adjoint[:, graph.near_row, 1:] * change.imag
-    by_terminal[np.arange(len(local)), local] -= change[local]
-    from_ends = np.flatnonzero(graph.terminal & 1 == 0)
-    to_ends = graph.local_terminal[graph.terminal[from_ends] + 1]
-    shunt_change = 2 * island.shunt * (base_voltage_pu - solved.voltage_pu)
-    return Gradients(
-        by_lost_branch=adjoint[:, graph.row_of_bus[cases.port_bus[case]]] * (cases.open_terminal[case, :, None] >= 0),
-        by_branch=by_terminal[:, from_ends] + by_terminal[:, to_ends][..., [0, 2, 1]] * [-1, 1, 1],
-        by_voltage=adjoint[..., 0] * shunt_change.real + adjoint[..., 1] * shunt_change.imag,
-        by_source=-adjoint[:, island.sources.site_row[island.sources.site]] * solved.lost_output,
-        branch=graph.terminal[from_ends] >> 1,
-        bus=graph.bus,
-        source=island.source_rows,
-    )
+    ports, is_open = island.graph.row_of_bus[cases.port_bus[case]], cases.open_terminal[case, :, None] >= 0
+    return Gradients(adjoint[:, ports] * is_open, np.ascontiguousarray(adjoint), terminals, solved.changes, island)
 
 
 def _describe_solution(
@@ -166,11 +229,9 @@ def _describe_solution(
 ) -> _SolvedCase:
     """``injected_pu`` is the total active power that replaces a part of the lost elements."""
     graph, network, sources, changes = island.graph, island.network, island.sources, cases.get_changes(case)
-    near, is_live = graph.near_row, phasor[graph.bus] != 0
+    is_live = phasor[graph.bus] != 0
     voltage = np.where(is_live, phasor[graph.bus], network.base_voltage)
-    voltage_pu, is_closed = np.abs(voltage), is_live[near] & (graph.terminal >> 1 != cases.outage[case])
-    transfer = is_closed * (network.mutual_admittance * voltage[graph.far_row]).conj() * voltage[near]
-    own_power = is_closed * network.own_admittance.conj() * voltage_pu[near] ** 2
+    voltage_pu, base_voltage_pu = np.abs(voltage), np.abs(network.base_voltage)
 
     is_running, weight = np.ones(len(sources.p), bool), sources.weight[cases.direction[case]].copy()
     changed = np.searchsorted(island.source_rows, cases.change_source[changes])
@@ -178,25 +239,66 @@ def _describe_solution(
     has_range = sources.q_limits[:, 1] > sources.q_limits[:, 0]
     has_range[sources.curve_source] = True
     is_holding = np.bincount(sources.site_row[sources.site], has_range & is_running, len(voltage)) > 0
-    is_holding &= abs(voltage_pu - abs(network.base_voltage)) < _SETPOINT_TOLERANCE_PU
+    is_holding &= abs(voltage_pu - base_voltage_pu) < _SETPOINT_TOLERANCE_PU
+    state = JacobianState(voltage, island.shunt * voltage_pu**2, is_live, is_holding, int(cases.outage[case]))
+    by_branch, magnitudes = np.empty((len(graph.branch), 2, 3), complex), (base_voltage_pu, voltage_pu)
+    loss = _fill_branch_changes(network, graph.branch, graph.branch_terminals, state, magnitudes, by_branch)
 
     # Every sharing generator uses this part of its reserve, which falls as its output moves toward that limit.
-    demand = (own_power + transfer).real.sum() + (island.shunt * voltage_pu**2 + network.load).real[is_live].sum()
+    demand = loss + (state.shunt_power + network.load).real[is_live].sum()
     share = (demand - injected_pu - sources.p[is_running].sum()) * island.base_mva / (weight.sum() or np.inf)
     share = np.clip(share * (1 - 2 * cases.direction[case]), -_LARGEST_RESERVE_SHARE, _LARGEST_RESERVE_SHARE)
     is_sharing = builder.sources.is_generator[island.source_rows] & (weight > 0)
     lost_output = np.column_stack([np.where(is_running, share * is_sharing, 1.0), has_range | ~is_running])
-    return _SolvedCase(voltage_pu, is_live, is_holding, is_closed, own_power, transfer, weight, lost_output)
+    by_voltage = 2 * island.shunt * (base_voltage_pu - voltage_pu)
+    return _SolvedCase(state, voltage_pu, weight, _Changes(by_branch, by_voltage, lost_output))
 
 
-def _solve_adjoints(
-    island: Island, solved: _SolvedCase, terminals: IntegerArray, derivatives: ComplexArray, rows: IntegerArray
-) -> ComplexArray:
+@compile_in_place
+def _fill_branch_changes(
+    network: IslandNetwork,
+    branches: IntegerArray,
+    terminals: IntegerArray,
+    state: JacobianState,
+    magnitudes: tuple[FloatArray, FloatArray],
+    changes: ComplexArray,
+) -> float:
+    """Fill ``_Changes.by_branch``, and return the branches' losses. ``magnitudes`` are those before and after."""
+    loss = 0.0
+    for index, branch in enumerate(branches):
+        for end in range(2):
+            keep_loop_rolled()
+            terminal = np.uint64(terminals[index, end])
+            rows = network.far_row[np.uint64(terminals[index, 1 - end])], network.far_row[terminal]
+            by_angle = by_near = by_far = 0j
+            if branch != state.outage and state.is_live[rows[0]]:
+                before = _differentiate_power(network, terminal, rows, network.base_voltage, magnitudes[0])
+                after = _differentiate_power(network, terminal, rows, state.voltage, magnitudes[1])
+                by_angle, by_near, by_far = before[1] - after[1], before[2] - after[2], before[3] - after[3]
+                loss += after[0].real
+            changes[index, end, 0] = -by_angle if end else by_angle
+            changes[index, end, 1 + end], changes[index, end, 2 - end] = by_near, by_far
+    return loss
+
+
+@compile_inline
+def _differentiate_power(
+    network: IslandNetwork, terminal: Any, rows: Any, voltage: ComplexArray, voltage_pu: FloatArray
+) -> tuple[complex, complex, complex, complex]:
+    """Return the power into ``terminal``, and its derivatives by (angle difference, near voltage, far voltage)."""
+    near, far = rows
+    transfer = voltage[near] * (network.mutual_admittance[terminal] * voltage[far]).conjugate()
+    own_power = scale_complex(voltage_pu[near] ** 2, network.own_admittance[terminal].conjugate())
+    by_near = scale_complex(1 / voltage_pu[near], own_power + own_power + transfer)
+    by_angle, by_far = complex(-transfer.imag, transfer.real), scale_complex(1 / voltage_pu[far], transfer)
+    return own_power + transfer, by_angle, by_near, by_far
+
+
+def _solve_adjoints(island: Island, solved: _SolvedCase, terminals: IntegerArray, rows: IntegerArray) -> ComplexArray:
     """Return [pair, row, (P, Q)]: the change of each terminal's power, then of each row's voltage, per injection."""
-    graph, voltage_pu, flow_count = island.graph, solved.voltage_pu, 2 * len(terminals)
-    near, far = 2 * graph.near_row[terminals], 2 * graph.far_row[terminals]
-    unknown = np.column_stack([near, near + 1, far, far + 1])
-    gradient = derivatives[:, [0, 1, 0, 2]] * [1, 1, -1, 1] * np.where(unknown & 1, voltage_pu[unknown >> 1], 1.0)
+    graph, state, voltage_pu, flow_count = island.graph, solved.state, solved.voltage_pu, 2 * len(terminals)
+    gradient, unknown = island.compute_flow_gradients(terminals, state.voltage)
+    gradient *= (state.is_live[graph.near_row[terminals]] & (graph.terminal[terminals] >> 1 != state.outage))[:, None]
     values = np.append(np.hstack([gradient.real, gradient.imag]), voltage_pu[rows])
     starts = np.append(4 * np.arange(flow_count), 4 * flow_count + np.arange(len(rows) + 1))
     shape = 2 * len(voltage_pu) + 2, flow_count + len(rows)
@@ -207,16 +309,7 @@ def _solve_adjoints(
 
 def _solve_columns(island: Island, solved: _SolvedCase, columns: sparse.csc_array) -> FloatArray:
     """Return [column, row, (P, Q)]: the change per injection of the quantities whose gradients are ``columns``."""
-    powers, rows = (solved.own_power, solved.transfer, island.shunt * solved.voltage_pu**2), len(solved.is_live)
-    factors = island.factor_jacobian(*powers, solved.is_holding, solved.weight, solved.is_live)
-    transposed = build_lane_factors(island.graph.pattern, factors, np.float64, is_transposed=True)
-    solution = solve_sparse_columns(transposed, columns, np.arange(rows)).transpose(2, 0, 1)[: columns.shape[1]]
-    return solution * np.column_stack([solved.is_live, solved.is_live & ~solved.is_holding])
-
-
-def _differentiate_power(
-    island: Island, own_power: ComplexArray, transfer: ComplexArray, voltage_pu: FloatArray
-) -> ComplexArray:
-    """Return [terminal, (angle difference, near voltage, far voltage)]."""
-    near, far = voltage_pu[island.graph.near_row], voltage_pu[island.graph.far_row]
-    return np.column_stack([1j * transfer, (2 * own_power + transfer) / near, transfer / far])
+    state, rows = solved.state, np.arange(len(solved.voltage_pu))
+    factors = get_lane_factors(island.graph.pattern, island.factor_jacobian(state, solved.weight))
+    solution = solve_sparse_columns(transpose_factors(factors), columns, rows).transpose(2, 0, 1)[: columns.shape[1]]
+    return np.multiply(solution, np.column_stack([state.is_live, state.is_live & ~state.is_holding]), order="C")

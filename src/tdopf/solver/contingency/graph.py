@@ -11,6 +11,7 @@ from tdopf.model.arrays import IntegerArray
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.contingency.block_lu import BlockPattern, list_path
 from tdopf.solver.contingency.sources import Sources
+from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.symbolic import analyze_graph
 
 _CACHED_GRAPH_COUNT = 8
@@ -25,10 +26,14 @@ class IslandGraph:
     pattern: BlockPattern
     block_keys: IntegerArray
     terminal: IntegerArray  # The network's terminals in the island, sorted by row.
-    near_row: IntegerArray  # Of each of them.
+    terminal_start: UnsignedArray  # Each row's first index in ``terminal``.
+    near_row: IntegerArray  # Per entry of ``terminal``.
     far_row: IntegerArray
     terminal_block: IntegerArray
     local_terminal: IntegerArray  # Per terminal of the network: its index in ``terminal``, or -1. The last is -1.
+    branch: IntegerArray  # The network's branches in the island, sorted by the row of their from end.
+    branch_terminals: IntegerArray  # [entry of ``branch``, end]: the index in ``terminal``.
+    branch_rows: IntegerArray
     row_of_bus: IntegerArray  # Per bus of the network; -1 outside the island.
     other_buses: IntegerArray  # Those outside it.
 
@@ -78,16 +83,22 @@ class NetworkGraph:
         near_row, far_row = row_of_bus[terminal_bus[terminal]], row_of_bus[terminal_bus[terminal ^ 1]]
         local_terminal = np.full(len(terminal_bus) + 1, -1)
         local_terminal[terminal] = np.arange(len(terminal))
+        branch = terminal[terminal & 1 == 0] >> 1
+        branch_terminals = local_terminal[2 * branch[:, None] + np.arange(2)]
         return IslandGraph(
             bus=buses,
             anchor_row=int(source_rows[-1]),
             pattern=_build_pattern(count + 1, keys),
             block_keys=keys,
             terminal=terminal,
+            terminal_start=np.searchsorted(near_row, np.arange(count + 1)).astype(np.uint32),
             near_row=near_row,
             far_row=far_row,
             terminal_block=_find_blocks(keys, count + 1, near_row, far_row),
             local_terminal=local_terminal,
+            branch=branch,
+            branch_terminals=branch_terminals,
+            branch_rows=near_row[branch_terminals],
             row_of_bus=row_of_bus,
             other_buses=np.flatnonzero(row_of_bus < 0),
         )

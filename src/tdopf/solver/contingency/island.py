@@ -14,13 +14,10 @@ from scipy import sparse
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.converter_limits import compute_reactive_ranges, list_voltage_dependent_limits
-from tdopf.solver.contingency.block_lu import BlockMatrix, factor_matrix, invert_selected
+from tdopf.solver.contingency.block_lu import BlockMatrix, invert_selected
 from tdopf.solver.contingency.cases import CaseBuilder
-from tdopf.solver.contingency.jacobian import compute_admittance_scales
+from tdopf.solver.contingency.jacobian import NO_OUTAGE, Jacobian, JacobianState
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
-
-# Added to the derivative of the anchor's P by its angle. Without it, the pivot before the slack's would be singular.
-_ANCHOR_STIFFNESS = 100.0
 
 
 class IslandNetwork(NamedTuple):
@@ -61,35 +58,43 @@ class Island:
         magnitude = point.solution.voltage_pu[graph.bus]
         voltage = point.compute_phasors()[graph.bus]
         own, mutual = model.self_admittance[graph.terminal], model.mutual_admittance[graph.terminal]
-        self.transfer = mutual * voltage[graph.near_row] * voltage[graph.far_row].conj()
-        self.own_power = own * magnitude[graph.near_row] ** 2
-        self.shunt, self._admittance_scale = model.shunt[graph.bus], compute_admittance_scales(mutual)
-        self._shunt_power, load = self.shunt * magnitude**2, model.load[graph.bus]
-        demand = self._sum_by_row(self.own_power + self.transfer) + self._shunt_power + load
+        self.shunt, load = model.shunt[graph.bus], model.load[graph.bus]
+        self._shunt_power, bus_admittance = self.shunt * magnitude**2, self._sum_by_row(own) + self.shunt
+        demand = (
+            voltage * self._sum_by_row(mutual * voltage.conj()[graph.far_row]) + bus_admittance * magnitude**2 + load
+        )
         self.source_rows = np.flatnonzero(builder.sources.in_service & (builder.source_island == label))
         self.sources = self._list_sources(point, builder, demand.imag)
         site_of_row = np.full(count + 1, -1, np.int32)
         site_of_row[self.sources.site_row] = np.arange(len(self.sources.site_row))
         self.controlled_rows = self.sources.site_row[: len(self.sources.base_demand)]
         self.network = IslandNetwork(
-            terminal_start=np.searchsorted(graph.near_row, np.arange(count + 1)).astype(np.uint32),
+            terminal_start=graph.terminal_start,
             far_row=graph.far_row.astype(np.uint32),
             own_admittance=own.conj(),
             mutual_admittance=mutual.conj(),
-            bus_admittance=(self._sum_by_row(own) + model.shunt[graph.bus]).conj(),
+            bus_admittance=bus_admittance.conj(),
             load=load,
             base_voltage=voltage,
             inverse_square=1 / magnitude**2,
             rank=builder.graph.rank[graph.bus],
             site_of_row=site_of_row,
         )
+        self.jacobian = Jacobian(graph, own, mutual, self.sources.site_row)
 
-    def compute_flow_gradients(self, terminals: IntegerArray) -> tuple[ComplexArray, IntegerArray]:
-        """Return [terminal, 4]: its power's derivatives, and their unknowns (of its bus, then of the far one)."""
-        graph, transfer = self.graph, self.transfer[terminals]
-        gradient = np.column_stack([1j * transfer, 2 * self.own_power[terminals] + transfer, -1j * transfer, transfer])
-        near, far = 2 * graph.near_row[terminals], 2 * graph.far_row[terminals]
-        return gradient, np.column_stack([near, near + 1, far, far + 1])
+    def compute_flow_gradients(
+        self, terminals: IntegerArray, voltage: ComplexArray | None = None
+    ) -> tuple[ComplexArray, IntegerArray]:
+        """Return [terminal, 4]: its power's derivatives, and their unknowns (of its bus, then of the far one).
+
+        ``voltage`` is per row, and defaults to that of the operating point.
+        """
+        network, near, far = self.network, self.graph.near_row[terminals], self.graph.far_row[terminals]
+        voltage = network.base_voltage if voltage is None else voltage
+        transfer = voltage[near] * (network.mutual_admittance[terminals] * voltage[far]).conj()
+        own_power = network.own_admittance[terminals].conj() * np.abs(voltage[near]) ** 2
+        gradient = np.column_stack([1j * transfer, 2 * own_power + transfer, -1j * transfer, transfer])
+        return gradient, np.column_stack([2 * near, 2 * near + 1, 2 * far, 2 * far + 1])
 
     def list_demand_gradients(self) -> sparse.csc_array:
         """Return the derivatives of the Q that each controlled site supplies, as one column each."""
@@ -101,47 +106,28 @@ class Island:
         return sparse.csc_array((values, indices), (2 * len(self.network.site_of_row), count))
 
     @cached_property
-    def factors(self) -> BlockMatrix:
-        is_holding, weight = np.isin(np.arange(len(self.shunt)), self.controlled_rows), self.sources.weight[0]
-        powers = self.own_power, self.transfer, self._shunt_power
-        return self.factor_jacobian(*powers, is_holding, weight, np.ones(len(is_holding), bool))
+    def series_impedance(self) -> FloatArray:
+        """The magnitude, per branch of the island."""
+        return 1 / np.abs(self.network.mutual_admittance[self.graph.branch_terminals[:, 0]])
 
-    def factor_jacobian(
-        self,
-        own_power: ComplexArray,
-        transfer: ComplexArray,
-        shunt_power: ComplexArray,
-        is_holding: BoolArray,
-        weight: FloatArray,
-        is_live: BoolArray,
-    ) -> BlockMatrix:
-        """Return J's factors at any state. The first two arguments are per terminal, and ``weight`` is per source."""
-        graph, sources, count = self.graph, self.sources, len(self.graph.bus)
-        own_power, transfer = self._admittance_scale * own_power, self._admittance_scale * transfer
-        by_angle, block_count = 1j * transfer, len(graph.block_keys)
-        own = np.column_stack(
-            [self._sum_by_row(by_angle), self._sum_by_row(2 * own_power + transfer) + 2 * shunt_power]
-        )
-        own[~is_live] = 1.0, 1j
-        diagonal = np.vstack([np.hstack([own.real, own.imag]), [0.0, 0.0, 0.0, 1.0]])
-        mutual = np.column_stack([-by_angle.real, transfer.real, -by_angle.imag, transfer.imag])
-        mutual[is_holding[graph.near_row], 2:] = 0.0
-        diagonal[np.flatnonzero(is_holding), 2:] = 0.0, 1.0
-        diagonal[graph.anchor_row, 0] += _ANCHOR_STIFFNESS
-        index = 4 * (graph.terminal_block + block_count * (graph.near_row > graph.far_row))[:, None] + np.arange(4)
-        upper, lower = np.bincount(index.ravel(), mutual.ravel(), 8 * block_count).astype(float).reshape(2, -1, 4)
-        site_weight = np.bincount(sources.site, weight if weight.any() else None)
-        upper[graph.find_blocks(sources.site_row, np.array(count)), 0] = -site_weight / site_weight.sum()
-        lower[graph.find_blocks(np.array(graph.anchor_row), np.array(count)), 0] = 1.0
-        matrix = BlockMatrix(diagonal, upper, lower)
-        factor_matrix(graph.pattern, matrix)
-        return matrix
+    @cached_property
+    def factors(self) -> BlockMatrix:
+        is_live, is_holding = np.ones(len(self.shunt), bool), np.zeros(len(self.shunt), bool)
+        is_holding[self.controlled_rows] = True
+        state = JacobianState(self.network.base_voltage, self._shunt_power, is_live, is_holding, NO_OUTAGE)
+        return self.factor_jacobian(state, self.sources.weight[0])
+
+    def factor_jacobian(self, state: JacobianState, weight: FloatArray) -> BlockMatrix:
+        """``weight`` is each source's weight in the slack."""
+        site_weight = np.bincount(self.sources.site, weight if weight.any() else None).astype(float)
+        return self.jacobian.compute_factors(state, site_weight, self.graph.anchor_row)
 
     def compute_port_inverses(self, port_row: IntegerArray) -> FloatArray:
         """Return [case, 4, 4]: the entries of J's inverse among the unknowns and equations of the two ``port_row``."""
-        (diagonal, upper, lower), (first, second) = self._selected_inverse, port_row.T
-        blocks, is_ascending = self.graph.find_blocks(first, second), (first < second)[:, None]
-        forward, backward = np.where(is_ascending, [upper[blocks], lower[blocks]], [lower[blocks], upper[blocks]])
+        (diagonal, off_diagonal), (first, second) = self._selected_inverse, port_row.T
+        pairs, diagonal = off_diagonal[self.graph.find_blocks(first, second)], diagonal[:, :4]
+        upper, lower = pairs[:, :4], pairs[:, [4, 6, 5, 7]]
+        forward, backward = np.where((first < second)[:, None], [upper, lower], [lower, upper])
         forward[first == second] = backward[first == second] = diagonal[first[first == second]]
         quarters = np.stack([diagonal[first], forward, backward, diagonal[second]], axis=1).reshape(-1, 2, 2, 2, 2)
         return np.ascontiguousarray(quarters.transpose(0, 1, 3, 2, 4)).reshape(-1, 4, 4)

@@ -1,83 +1,87 @@
-"""The Jacobian J of the power flow, stored as the symmetric matrix [[0, J^T], [J, 0]] that ``BlockLDL`` factors.
+"""The Jacobian J of one island's power flow, at any state. ``island.py`` defines its equations and unknowns."""
 
-A bus's vector is (angle, voltage, P row, Q row), so one substitution solves a system in J and another in J^T.
-"""
+from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
-from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
-from tdopf.solver.transmission.equations import compute_terminal_power
-from tdopf.solver.transmission.formulation import Formulation
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.solver.contingency.block_lu import BlockMatrix, allocate_matrix, factor_matrix
+from tdopf.solver.contingency.block_pairs import create_mirrored_pair, store_pair
+from tdopf.solver.contingency.graph import IslandGraph
+from tdopf.solver.linalg.compilation import compile_in_place, keep_loop_rolled
+from tdopf.solver.transmission.formulation import UnsignedArray
 
-# Added to the derivative of the anchor bus's P by its angle. Without it, J is singular: all angles can shift together.
-ANCHOR_STIFFNESS = 100.0
+# Added to the derivative of the anchor's P by its angle. Without it, the pivot before the slack's would be singular.
+_ANCHOR_STIFFNESS = 100.0
 # The factorizations do not pivot, and a series capacitor that cancels a line's reactance gives their common bus a block
 # of zeros. So a Jacobian, but no equation, has this relative error in each branch with a negative reactance.
 _CAPACITOR_ERROR = 1e-4j
+NO_OUTAGE = -1
 
 
-def compute_admittance_scales(mutual_admittance: ComplexArray) -> ComplexArray:
-    """Return the factor of each terminal's admittances in a Jacobian. The argument is that of a ``Formulation``."""
-    return 1 + _CAPACITOR_ERROR * (mutual_admittance.imag > 0)
+class JacobianState(NamedTuple):
+    """Per row. The Q row of a bus that holds its voltage, and both rows of a lost bus, are rows of the identity."""
+
+    voltage: ComplexArray
+    shunt_power: ComplexArray
+    is_live: BoolArray
+    is_holding: BoolArray
+    outage: int  # If it is a branch's index, that branch is open.
 
 
-@compile_inline
-def _mask_rows(value: complex, is_energised: bool, holds_voltage: bool) -> complex:
-    return complex(value.real if is_energised else 0.0, value.imag if is_energised and not holds_voltage else 0.0)
+class _Terminals(NamedTuple):
+    """See ``IslandGraph``. The admittances are conjugated."""
+
+    start: UnsignedArray
+    far_row: UnsignedArray
+    block: UnsignedArray
+    branch: IntegerArray
+    own_admittance: ComplexArray
+    mutual_admittance: ComplexArray
 
 
-@compile_inline
-def _store_derivatives(block: FloatArray, by_angle: complex, by_voltage: complex) -> bool:
-    """Write the lower left quarter of ``block``, and return whether it changed."""
-    is_changed = complex(block[2, 0], block[3, 0]) != by_angle or complex(block[2, 1], block[3, 1]) != by_voltage
-    if is_changed:
-        block[2, 0], block[3, 0] = by_angle.real, by_angle.imag
-        block[2, 1], block[3, 1] = by_voltage.real, by_voltage.imag
-    return is_changed
+class Jacobian:
+    def __init__(self, graph: IslandGraph, own: ComplexArray, mutual: ComplexArray, site_row: IntegerArray) -> None:
+        """``own`` and ``mutual`` are the conjugated admittances of the island's terminals."""
+        self._graph, scale = graph, 1 + _CAPACITOR_ERROR * (mutual.imag > 0)
+        indices = graph.terminal_start, graph.far_row.astype(np.uint32), graph.terminal_block.astype(np.uint32)
+        self._terminals = _Terminals(*indices, graph.terminal >> 1, scale * own, scale * mutual)
+        self._slack_blocks = graph.find_blocks(site_row, np.array(len(graph.bus)))
+
+    def compute_factors(self, state: JacobianState, site_weight: FloatArray, anchor_row: int) -> BlockMatrix:
+        """The sites share the slack by ``site_weight``. ``anchor_row`` is a live site, or that of the graph."""
+        graph = self._graph
+        diagonal, off_diagonal = matrix = allocate_matrix(graph.pattern)
+        _add_derivatives(self._terminals, state, matrix)
+        diagonal[anchor_row, ::4] += _ANCHOR_STIFFNESS
+        diagonal[-1, 3::4] = 1.0
+        off_diagonal[self._slack_blocks, 0] = -site_weight / site_weight.sum()
+        off_diagonal[graph.find_blocks(np.array(anchor_row), np.array(len(graph.bus))), 4] = 1.0
+        factor_matrix(graph.pattern, matrix)
+        return matrix
 
 
-@compile_kernel
-def update_jacobian(
-    model: Formulation,
-    x: FloatArray,
-    mutual: ComplexArray,
-    is_energised: BoolArray,
-    holds_voltage: BoolArray,
-    anchor_bus: int,
-    diagonal: FloatArray,
-    off_diagonal: FloatArray,
-) -> BoolArray:
-    """Write the Jacobian at ``x`` over the previous one, and return which buses' blocks have changed.
-
-    The Q row of a bus that holds its voltage, and both rows of one that is not energised, are rows of the identity.
-    """
-    is_changed = np.zeros(len(diagonal), np.bool_)
-    by_own_angle, by_own_voltage = np.zeros(len(diagonal), np.complex128), 2 * x[1::2] * model.shunt
-    by_own_angle[anchor_bus] = ANCHOR_STIFFNESS
-    for terminal, bus in enumerate(model.terminal_bus):
-        far_bus = model.terminal_bus[terminal ^ 1]
-        _, (by_angle, by_near, by_far) = compute_terminal_power(
-            model.self_admittance[terminal], mutual[terminal], x[2 * bus + 1], x[2 * far_bus + 1]
-        )
-        by_own_angle[bus] += by_angle
-        by_own_voltage[bus] += by_near
-        by_angle = _mask_rows(-by_angle, is_energised[bus], holds_voltage[bus])
-        by_far = _mask_rows(by_far, is_energised[bus], holds_voltage[bus])
-        if terminal & 1:
-            is_edge_changed = _store_derivatives(off_diagonal[terminal >> 1].T, by_angle, by_far)
-        else:
-            is_edge_changed = _store_derivatives(off_diagonal[terminal >> 1], by_angle, by_far)
-        if is_edge_changed:
-            is_changed[bus] = is_changed[far_bus] = True
-    for bus in range(len(diagonal)):
-        by_angle = _mask_rows(by_own_angle[bus], is_energised[bus], holds_voltage[bus])
-        by_voltage = _mask_rows(by_own_voltage[bus], is_energised[bus], holds_voltage[bus])
-        if not is_energised[bus]:
-            by_angle += 1
-        if holds_voltage[bus] or not is_energised[bus]:
-            by_voltage += 1j
-        if _store_derivatives(diagonal[bus], by_angle, by_voltage):
-            _store_derivatives(diagonal[bus].T, by_angle, by_voltage)
-            is_changed[bus] = True
-    return is_changed
+@compile_in_place
+def _add_derivatives(terminals: _Terminals, state: JacobianState, matrix: BlockMatrix) -> None:
+    voltage, pairs = state.voltage, matrix.off_diagonal
+    for row in range(len(voltage)):
+        if not state.is_live[row]:
+            store_pair(matrix.diagonal, row, create_mirrored_pair((1.0, 0.0, 0.0, 1.0)))
+            continue
+        total, admittance, q_scale = 0j, 0j, 0.0 if state.is_holding[row] else 1.0
+        for terminal in range(terminals.start[row], terminals.start[row + 1]):
+            keep_loop_rolled()
+            if terminals.branch[terminal] == state.outage:
+                continue
+            far, block = terminals.far_row[terminal], terminals.block[terminal]
+            transfer = terminals.mutual_admittance[terminal] * voltage[row] * voltage[far].conjugate()
+            total, admittance = total + transfer, admittance + terminals.own_admittance[terminal]
+            is_lower = np.uint64(far < row)
+            first = np.uint64(4) * is_lower
+            pairs[block, first] += transfer.imag
+            pairs[block, first + np.uint64(1) + is_lower] += transfer.real
+            pairs[block, first + np.uint64(2) - is_lower] -= q_scale * transfer.real
+            pairs[block, first + np.uint64(3)] += q_scale * transfer.imag
+        own = total + 2 * (admittance * (voltage[row].real ** 2 + voltage[row].imag ** 2) + state.shunt_power[row])
+        block_values = -total.imag, own.real, q_scale * total.real, 1.0 if state.is_holding[row] else own.imag
+        store_pair(matrix.diagonal, row, create_mirrored_pair(block_values))

@@ -9,7 +9,13 @@ from scipy import sparse
 
 from tdopf.lanes import LANE_COUNT, convert_lanes, load_lanes, store_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray, expand_counts
-from tdopf.solver.contingency.block_lu import LaneFactors, build_lane_factors, solve_sparse_columns
+from tdopf.solver.contingency.block_lu import (
+    LaneFactors,
+    convert_to_single,
+    get_lane_factors,
+    solve_sparse_columns,
+    transpose_factors,
+)
 from tdopf.solver.contingency.cases import Cases
 from tdopf.solver.contingency.compensation import list_port_changes, solve_port_equations
 from tdopf.solver.contingency.controls import (
@@ -85,8 +91,9 @@ class LaneSolver:
         self._settings = LaneSettings(
             *(kind(getattr(options, name)) for name, kind in LaneSettings.__annotations__.items())
         )
-        self._factors = build_lane_factors(pattern, island.factors, np.float32)
-        self._transposed = build_lane_factors(pattern, island.factors, np.float32, is_transposed=True)
+        self._factors = convert_to_single(get_lane_factors(pattern, island.factors))
+        self._transposed = transpose_factors(self._factors)
+        self._lower_by_column = self._factors.lower.take(pattern.column_block, axis=0).take([0, 2, 1, 3], axis=1)
         self._demand_columns = island.list_demand_gradients()
         entries = np.ones(len(rows)), 2 * rows + 1, np.arange(len(rows) + 1)
         self._setpoint_columns = sparse.csc_array(entries, self._demand_columns.shape)
@@ -110,7 +117,7 @@ class LaneSolver:
                 continue
             if not (active_count := np.count_nonzero(lanes.status)):
                 return
-            take_step(network, self._factors, vectors, lanes)
+            take_step(network, self._factors, self._lower_by_column, vectors, lanes)
             if len(self._sites.varying_sites):
                 update_varying_sites(self._sites, vectors, lanes)
             evaluate_mismatches(network, vectors, lanes)

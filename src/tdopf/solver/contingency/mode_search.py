@@ -51,12 +51,12 @@ def _linearize_demand(
     solver: PowerFlowSolver, case: PowerFlowCase, controls: VoltageControls, x: FloatArray, buses: IntegerArray
 ) -> tuple[FloatArray, FloatArray]:
     """Return dQ/dV among ``buses``, and their limits less their Q at the setpoints, by the factors at ``x``."""
-    balance = solver.compute_balance(case, x)[0]
+    balance = solver.compute_balance(case, x)
 
     def predict_change(errors: FloatArray) -> FloatArray:
         step = solver.compute_step(case, errors)[0].ravel()
         length = _DIFFERENCE_PU / np.abs(step).max(initial=_DIFFERENCE_PU)
-        return (solver.compute_balance(case, x + length * step)[0] - balance).imag[buses] / length
+        return (solver.compute_balance(case, x + length * step) - balance).imag[buses] / length
 
     errors = np.zeros((len(buses) + 1, len(balance), 2))
     errors[np.arange(len(buses)), buses, 1] = -1

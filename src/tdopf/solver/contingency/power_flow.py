@@ -1,7 +1,7 @@
 """An AC power flow with a distributed slack and reactive limits, for the cases that the lanes do not solve.
 
-It takes chord steps with the Jacobian at its start, of whose factors only the rows that an outage or a reactive limit
-changes are computed again. Where those steps converge slowly, it takes Newton steps.
+It takes chord steps with the Jacobian at its start, in the present modes. Where those steps converge slowly, it takes
+Newton steps.
 
 The equations are balances of current: each power mismatch is divided by its bus's voltage. A short circuit at a bus
 without load would satisfy the balances of power.
@@ -12,13 +12,13 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
-from tdopf.solver.contingency.jacobian import ANCHOR_STIFFNESS, compute_admittance_scales, update_jacobian
+from tdopf.solver.contingency.block_lu import BlockMatrix, solve_system
+from tdopf.solver.contingency.jacobian import JacobianState
 from tdopf.solver.contingency.voltage_controls import PowerFlowCase, VoltageControls
+from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.options import ContingencyOptions
-from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.equations import evaluate_balance
-from tdopf.solver.transmission.formulation import Formulation
 
 _SMALLEST_VOLTAGE_RATIO = 0.5  # No step lowers a voltage to less than this part of its value.
 # Of a stabilized iteration. See journal/decisions/outages-without-a-power-flow.md.
@@ -37,7 +37,6 @@ class StepRules(NamedTuple):
 
 class _Linearization(NamedTuple):
     x: FloatArray
-    mutual: ComplexArray
     mismatch: ComplexArray  # Of each bus's power. The derivatives of its current differ by this over its voltage.
 
 
@@ -51,27 +50,34 @@ class PowerFlowSolution(NamedTuple):
         return self.x[1::2] * np.exp(1j * self.x[0::2])
 
 
+@compile_kernel
+def _compute_phasors(x: FloatArray, buses: IntegerArray) -> ComplexArray:
+    phasors = np.empty(len(buses), np.complex128)
+    for row, bus in enumerate(buses):
+        phasors[row] = complex(x[2 * bus + 1] * np.cos(x[2 * bus]), x[2 * bus + 1] * np.sin(x[2 * bus]))
+    return phasors
+
+
 class PowerFlowSolver:
     """A solution depends only on its arguments, not on the cases solved before it."""
 
-    def __init__(self, model: Formulation, x: FloatArray, options: ContingencyOptions) -> None:
+    def __init__(self, x: FloatArray, options: ContingencyOptions) -> None:
         """``x`` holds the operating point's (angle, voltage) of each bus."""
         self.initial_x, self.options, self._runner = x, options, TaskRunner()
-        self._matrix = BlockLDL(len(model.load), model.terminal_bus.reshape(-1, 2), self._runner)
-        self._matrix.diagonal[:] = self._matrix.off_diagonal[:] = 0
-        self._has_factors, self._admittance_scale = False, compute_admittance_scales(model.mutual_admittance)
-        self._sensitivity = np.empty((0, 2))  # The left null vector of J: the effect of each mismatch on the slack.
+        self._factors = BlockMatrix(np.empty((0, 0)), np.empty((0, 0)))
+        self._factored_voltage = np.empty(0)  # Per row: the unit of the factors' relative changes of voltage.
+        self._error_scale = np.empty(0)  # Per row: the factor of its Q row's error.
 
     def create_controls(
         self, case: PowerFlowCase, side: IntegerArray | None = None, is_pinned: BoolArray | None = None
     ) -> VoltageControls:
         return VoltageControls(case, self.initial_x[1::2], self.options, side, is_pinned)
 
-    def compute_balance(self, case: PowerFlowCase, x: FloatArray) -> tuple[ComplexArray, ComplexArray]:
-        """Return each bus's consumption less its scheduled P, and the ``mutual`` of ``evaluate_balance``."""
+    def compute_balance(self, case: PowerFlowCase, x: FloatArray) -> ComplexArray:
+        """Return each bus's consumption less its scheduled P."""
         mutual, balance = np.empty(len(case.model.terminal_bus), complex), np.empty_like(case.model.load)
         evaluate_balance(self._runner, case.model, x, mutual, balance)
-        return balance, mutual
+        return balance
 
     def solve_case(
         self, case: PowerFlowCase, controls: VoltageControls, rules: StepRules, start: PowerFlowSolution | None = None
@@ -82,7 +88,7 @@ class PowerFlowSolver:
         linearization: _Linearization | None = None
         least_error, stalled_count, damped_count, stable_sign = np.inf, 0, 0, 0.0
         for _ in range(rules.step_limit):
-            balance, mutual = self.compute_balance(case, x)
+            balance = self.compute_balance(case, x)
             controls.update_limits(voltage)
             p_error = (balance.real - slack * case.participation) * case.is_energised
             q_error = controls.compute_errors(voltage, balance.imag)
@@ -108,14 +114,14 @@ class PowerFlowSolver:
             if has_switched:
                 q_error = controls.compute_errors(voltage, balance.imag)
             if linearization is None or is_slow or has_switched:
-                if linearization is None or is_slow:  # The first one omits the mismatches, so it changes few rows.
+                if linearization is None or is_slow:  # The first one omits the mismatches.
                     mismatch = (p_error + 1j * q_error * ~controls.holds_voltage) * is_slow
-                    linearization = _Linearization(x.copy(), mutual, mismatch)
+                    linearization = _Linearization(x.copy(), mismatch)
                 if not self._update_factors(case, controls, linearization):
                     return None
             if rules.is_stabilized and not stable_sign:
-                stable_sign = self._compute_sign(case)
-            elif rules.is_stabilized and self._compute_sign(case) != stable_sign:
+                stable_sign = self._compute_sign()
+            elif rules.is_stabilized and self._compute_sign() != stable_sign:
                 damped_count += 1
                 if damped_count > _DAMPED_STEP_LIMIT or not self._damp_jacobian(
                     case, controls, linearization, stable_sign
@@ -136,19 +142,21 @@ class PowerFlowSolver:
 
     def factor_jacobian(self, case: PowerFlowCase, controls: VoltageControls, x: FloatArray) -> bool:
         """Return False if the Jacobian of the power balances at ``x`` is singular."""
-        linearization = _Linearization(x, self.compute_balance(case, x)[1], np.zeros_like(case.model.load))
-        return self._update_factors(case, controls, linearization)
+        return self._update_factors(case, controls, _Linearization(x, np.zeros_like(case.model.load)))
 
     def compute_step(self, case: PowerFlowCase, errors: FloatArray) -> tuple[FloatArray, float]:
         """Return the step of [bus, (angle, voltage)] and of the slack that removes ``errors``, by the last factors."""
-        slack_step = (self._sensitivity * errors).sum() / (self._sensitivity[:, 0] * case.participation).sum()
-        right_side = np.zeros((len(errors), 4))
-        right_side[:, 2], right_side[:, 3] = slack_step * case.participation - errors[:, 0], -errors[:, 1]
-        return self._matrix.solve_system(right_side)[:, :2], slack_step
+        graph, step = case.island.graph, np.zeros_like(errors)
+        vector = np.zeros((len(graph.bus) + 1, 2))
+        vector[:-1] = -errors.take(graph.bus, axis=0)
+        vector[:-1, 1] *= self._error_scale
+        solve_system(graph.pattern, self._factors, vector)
+        step[graph.bus, 0], step[graph.bus, 1] = vector[:-1, 0], vector[:-1, 1] * self._factored_voltage
+        return step, float(vector[-1, 0])
 
     def have_equal_signs(self, case: PowerFlowCase, *states: tuple[VoltageControls, FloatArray]) -> bool:
         """Return whether det J has one sign in these modes and states, or 0 in all."""
-        return len({self.factor_jacobian(case, *state) and self._compute_sign(case) for state in states}) == 1
+        return len({self.factor_jacobian(case, *state) and self._compute_sign() for state in states}) == 1
 
     def _has_collapsed(self, case: PowerFlowCase, controls: VoltageControls, x: FloatArray, stable_sign: float) -> bool:
         """Return whether det J has changed its sign, as it does between the upper and lower branch of a PV curve.
@@ -158,15 +166,14 @@ class PowerFlowSolver:
         """
         if not self.factor_jacobian(case, controls, x):
             return True
-        if (sign := self._compute_sign(case)) == stable_sign:
+        if (sign := self._compute_sign()) == stable_sign:
             return False
-        return not self.factor_jacobian(case, controls, self.initial_x) or sign != self._compute_sign(case)
+        return not self.factor_jacobian(case, controls, self.initial_x) or sign != self._compute_sign()
 
-    def _compute_sign(self, case: PowerFlowCase) -> float:
+    def _compute_sign(self) -> float:
         """Return the sign of the determinant of the last factors, with the slack as a further unknown."""
-        pivots = self._matrix.invert_pivots()
-        determinants = pivots[:, 0, 2] * pivots[:, 1, 3] - pivots[:, 0, 3] * pivots[:, 1, 2]
-        return float(np.sign(determinants).prod() * np.sign((self._sensitivity[:, 0] * case.participation).sum()))
+        a, b, c, d = self._factors.diagonal.T[:4]
+        return float(np.sign(a * d - b * c).prod())
 
     def _damp_jacobian(
         self, case: PowerFlowCase, controls: VoltageControls, linearization: _Linearization, stable_sign: float
@@ -179,22 +186,19 @@ class PowerFlowSolver:
             mismatch = linearization.mismatch.copy()
             mismatch[controls.buses[controls.side != 0]] -= 1j * damping
             is_regular = self._update_factors(case, controls, linearization._replace(mismatch=mismatch))
-            if is_regular and self._compute_sign(case) == stable_sign:
+            if is_regular and self._compute_sign() == stable_sign:
                 return True
         return False
 
     def _update_factors(self, case: PowerFlowCase, controls: VoltageControls, linearization: _Linearization) -> bool:
-        x, mutual, mismatch = linearization
-        model, scale = controls.linearize_generation(x[1::2]), self._admittance_scale
-        shunt = model.shunt - np.divide(
-            mismatch, 2 * x[1::2] ** 2, out=np.zeros_like(mismatch), where=case.is_energised
+        (x, mismatch), island, buses = linearization, case.island, case.island.graph.bus
+        voltage_pu, is_live, is_holding = x[1::2][buses], case.is_energised[buses], controls.holds_voltage[buses]
+        shunt_power = controls.linearize_generation(x[1::2]).shunt[buses] * voltage_pu**2 - mismatch[buses] / 2
+        state = JacobianState(_compute_phasors(x, buses), shunt_power, is_live, is_holding, case.outage)
+        site_weight, anchor_row = (
+            case.participation[buses[island.sources.site_row]],
+            island.graph.row_of_bus[case.anchor_bus],
         )
-        model = model._replace(self_admittance=scale * model.self_admittance, shunt=shunt)
-        blocks, modes = (self._matrix.diagonal, self._matrix.off_diagonal), (case.is_energised, controls.holds_voltage)
-        is_changed = update_jacobian(model, x, scale * mutual, *modes, case.anchor_bus, *blocks)
-        self._has_factors = self._matrix.refactor_matrix(is_changed | (not self._has_factors))
-        if self._has_factors:
-            right_side = np.zeros((len(shunt), 4))
-            right_side[case.anchor_bus, 0] = ANCHOR_STIFFNESS
-            self._sensitivity = self._matrix.solve_system(right_side)[:, 2:]
-        return self._has_factors
+        self._factors = island.jacobian.compute_factors(state, site_weight, anchor_row)
+        self._factored_voltage, self._error_scale = voltage_pu, 1 / np.where(is_holding, voltage_pu, 1.0)
+        return bool(np.isfinite(self._factors.diagonal).all())

@@ -154,7 +154,7 @@ class OutageScreener:
         bus = np.append(network.branches.from_index, network.generators.bus_index)[cases.outage]
         for case in np.flatnonzero(~cases.is_inverted & (cases.island == self._builder.graph.island[bus])).tolist():
             island, fraction = self._get_island(int(cases.island[case])), query.margin_fraction
-            point = self._fallback.find_collapse(cases, case, fraction)
+            point = self._fallback.find_collapse(island, cases, case, fraction)
             if found := point and compute_margin_gradients(self._builder, island, cases, case, point, fraction):
                 (margin_bus, margin_pu, gradients), outage = found, cases.outage[case : case + 1]
                 terms = list_gradient_terms(self._model, gradients, np.array([_SMALLEST_TERM]), _MARGIN_TERM_LIMIT)
@@ -184,7 +184,7 @@ class OutageScreener:
             yield from self._lane_solvers[label].solve_cases(cases, indices)
         for case in np.flatnonzero(is_member & ~is_solved).tolist():
             self.work_counts["fallbacks"] += 1
-            if solution := self._fallback.solve_case(cases, case):
+            if solution := self._fallback.solve_case(island, cases, case):
                 voltage = allocate_lanes(np.float64, len(island.graph.bus), 2)
                 voltage[..., 0] = solution.compute_phasors()[island.graph.bus].view(float).reshape(-1, 2)
                 yield FinishedLanes(np.zeros(1, np.int64), np.array([case]), np.array([solution.slack_pu]), voltage)
@@ -207,4 +207,6 @@ def load_screening_kernels() -> None:
     screener, pairs = OutageScreener(point), np.zeros((1, 2), np.int64)
     screener.screen_outages(ScreeningQuery(pairs[:, 0]), lambda _: None)
     screener.compute_factors(pairs, pairs)
-    screener._fallback.solve_case(screener._builder.list_cases(pairs[0, :1])[1], 0)
+    for indices, gradients in screener.compute_gradients(pairs, pairs):
+        list_gradient_terms(screener._model, gradients, np.ones(len(indices)), _MARGIN_TERM_LIMIT)
+    screener._fallback.solve_case(screener._get_island(0), screener._builder.list_cases(pairs[0, :1])[1], 0)

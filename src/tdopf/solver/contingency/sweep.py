@@ -52,7 +52,9 @@ def add_product(sum_real: Any, sum_imaginary: Any, factor: complex, real: Any, i
 
 
 @compile_in_place
-def take_step(network: IslandNetwork, factors: LaneFactors, vectors: LaneVectors, cases: LaneCases) -> None:
+def take_step(
+    network: IslandNetwork, factors: LaneFactors, lower_by_column: np.ndarray, vectors: LaneVectors, cases: LaneCases
+) -> None:
     """A lane that is not ``RUNNING`` starts from the operating point, with no mismatch outside its ports."""
     restarted_bits, pattern, step = 0, factors.pattern, vectors.step
     for lane in range(LANE_COUNT):
@@ -64,7 +66,7 @@ def take_step(network: IslandNetwork, factors: LaneFactors, vectors: LaneVectors
         if 0 <= site < len(vectors.setpoint_step):
             second = second + load_lanes(vectors.setpoint_step, site)
         first, second = subtract_row_terms(
-            first, second, factors.lower_by_column, pattern.column_start, pattern.column_row, np.uint32(row), step
+            first, second, lower_by_column, pattern.column_start, pattern.column_row, np.uint32(row), step
         )
         store_lanes(step, 2 * row, first)
         store_lanes(step, 2 * row + 1, second)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.solver.contingency.island import Island
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission.formulation import Formulation
 
@@ -20,9 +21,11 @@ _REPETITION_LIMIT = 3  # Visits of one set of modes, or returns of one bus to it
 class PowerFlowCase:
     """Per bus and per unit. A bus holds its initial voltage while its generation is inside its reactive limits."""
 
+    island: Island
+    outage: int
     model: Formulation  # Without generators: their scheduled active power is subtracted from its load.
     is_energised: BoolArray  # One connected set of buses. The others keep their voltages.
-    anchor_bus: int  # Any of them.
+    anchor_bus: int  # Any of them with a source.
     participation: FloatArray  # Each bus's share of the slack; the sum is 1.
     q_min: FloatArray
     q_max: FloatArray
