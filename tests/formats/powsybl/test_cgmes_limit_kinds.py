@@ -241,6 +241,32 @@ def test_each_set_of_limits_is_honoured_by_itself(seed):
         assert rating_c == pytest.approx(min(highest for _, highest in expected))
 
 
+@pytest.mark.parametrize("has_one_set", [True, False])
+@pytest.mark.parametrize(
+    ("limits", "expected_mva"),
+    [
+        ([("Current", 100, None), ("Current", 150, 900), ("ApparentPower", 110, None)], 110),
+        ([("Current", 110, None), ("ActivePower", 100, None), ("ActivePower", 150, 900)], 110),
+        (
+            [("Current", 100, None), ("Current", 150, 900), ("ApparentPower", 110, None), ("ApparentPower", 140, 900)],
+            140,
+        ),
+        ([("Current", 100, None), ("ApparentPower", 150, 900)], 150),
+    ],
+)
+def test_temporary_limit_replaces_the_permanent_limit_of_its_own_class(limits, expected_mva, has_one_set):
+    model = CgmesModel()
+    model.define("OperationalLimitSet", "SET", {"Terminal": "#L1_T1"})
+    for quantity, value_mva, duration_s in limits:
+        kind = {"name": "TATL", "acceptableDuration": duration_s} if duration_s else {}
+        value = value_mva / MVA_PER_AMP if quantity == "Current" else value_mva
+        identifier = model.add_limit("L1_T1", value, f"{quantity}Limit", **kind)
+        if has_one_set:
+            model.update(identifier, {"OperationalLimit.OperationalLimitSet": "#SET"}, "EQ")
+    ratings_mva = [compute_ratings(model, name).min() for name in "ABC"]
+    assert ratings_mva == pytest.approx([100, expected_mva, expected_mva])
+
+
 def test_disconnected_shunt_beside_a_connected_one_needs_the_total_to_return(tmp_path):
     model = CgmesModel()
     properties = {"bPerSection": 1e-3, "gPerSection": 0, "ShuntCompensator.nomU": 220}
@@ -249,5 +275,5 @@ def test_disconnected_shunt_beside_a_connected_one_needs_the_total_to_return(tmp
     for name in ("CLOSED", "OPEN"):
         model.add_equipment("LinearShuntCompensator", name, ["B"], properties, state)
     model.update("OPEN_T1", {"ACDCTerminal.connected": False})
-    with pytest.raises(InputError, match=r"shunt\.1000002: only some .* give their total q_mvar"):
+    with pytest.raises(InputError, match=r"shunt\.1000002: in_service cannot close .* total q_mvar"):
         apply_forecast(model, tmp_path, "element,in_service\nshunt.1000002,true\n")

@@ -60,6 +60,23 @@ def test_stored_table_applies_its_class_row_to_an_internal_bus(tmp_path, table_v
 
 def test_open_shunt_beside_a_closed_one_needs_the_total_to_return(tmp_path):
     grid = read_raw_grid(tmp_path, format_raw_text(fixed_shunt="3,'1 ',1,0,-30\n3,'2 ',0,0,60"))
-    with pytest.raises(InputError, match=r"shunt\.3: only some .* give their total q_mvar"):
+    with pytest.raises(InputError, match=r"shunt\.3: in_service cannot close .* total q_mvar"):
         apply_forecast(grid, "element,in_service\nshunt.3,true\n")
     assert apply_forecast(grid, "element,in_service,q_mvar\nshunt.3,true,30\n").buses.shunt_mvar[2] == 30
+
+
+@pytest.mark.parametrize("closed_shunt", ["", "\n3,'1 ',1,0,-30"])
+@pytest.mark.parametrize("rows", ["shunt.*,true,,", "shunt.*,,1,\nshunt.3,true,,"])
+def test_class_row_does_not_leave_an_open_shunt_out_of_service(tmp_path, closed_shunt, rows):
+    grid = read_raw_grid(tmp_path, format_raw_text(fixed_shunt="3,'2 ',0,0,60" + closed_shunt))
+    header, model_mvar = "element,in_service,scale,q_mvar\n", -30 if closed_shunt else 0
+    with pytest.raises(InputError, match=r"shunt\.3: in_service cannot close .* total q_mvar"):
+        apply_forecast(grid, f"{header}{rows}\n")
+    stored = parse_forecast(f"{header}{rows}\n".encode(), index_grid(grid), table_version=4)
+    assert stored.transmission.buses.shunt_mvar[2] == model_mvar
+    for valid_rows, expected_mvar in (
+        ("shunt.*,true,,\nshunt.3,,,60", 60),
+        ("shunt.*,true,,\nshunt.3,false,,", 0),
+        ("shunt.*,,0.5,", 0.5 * model_mvar),
+    ):
+        assert apply_forecast(grid, f"{header}{valid_rows}\n").buses.shunt_mvar[2] == expected_mvar

@@ -161,8 +161,14 @@ def _set_shunts(
     is_absent = (abs(own_mva) < _TOLERANCE_MW) & np.isnan(q_mvar) & (in_service != 0) & (scale != 0)
     report_rows(is_stated & is_absent, "the model has no shunt in service at this bus; give its q_mvar")
     if buses.has_open_shunt is not None:
-        is_returning = (in_service > 0) & np.isnan(q_mvar) & (scale != 0) & buses.has_open_shunt & ~is_absent
-        report_rows(is_returning, "only some of this bus's shunts are in service in the model; give their total q_mvar")
+        is_returning = (in_service > 0) & np.isnan(q_mvar) & (scale != 0) & buses.has_open_shunt
+        problems.add_where(  # Also for shunt.*, since ignoring it would leave that shunt open.
+            is_returning & (is_stated.all() | ~is_absent),
+            lambda k: (
+                f"shunt.{buses.number[k]}: in_service cannot close a shunt that is out of service in the model; "
+                "give the bus's total q_mvar"
+            ),
+        )
     is_joined = np.isin(buses.number, [group[0] for group in header.joined_bus_numbers])
     report_rows(is_stated & is_joined, "closed switches join several numbered buses; list only one in bus_numbers")
     own_mva = own_mva * override_values(1.0, scale)

@@ -273,6 +273,8 @@ def _resolve_interval(
     if stored_version <= SYNONYM_TABLE_VERSION:
         _refuse_version_4_values(header.transmission, values, feeders, source)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
+    if table_version <= PLAIN_NUMBER_TABLE_VERSION and own.buses.has_open_shunt is not None:
+        own = replace(own, buses=replace(own.buses, has_open_shunt=None))  # Such a table left them open.
     network = _override_network(header, own, values, source, warnings)
     if table_version > PLAIN_NUMBER_TABLE_VERSION:
         check_dc_losses(network, ProblemList(source))

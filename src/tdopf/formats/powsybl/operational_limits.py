@@ -147,15 +147,18 @@ def _select_terminal_limits(limits: list[OperationalLimit]) -> list[list[Operati
     """Every temporary limit bounds B. C is the most that each set allows for the shortest duration that it states.
 
     Sets without a permanent limit count as one, which complements each set that has no temporary limit.
+    A temporary limit replaces the permanent ones of its class, or those of any class if it has none to replace.
     """
     temporary = [limit for limit in limits if limit.kind != "patl"]
     complete_ids = {limit.set_id for limit in limits if limit.kind == "patl"}
     groups: dict[tuple[str, str], list[OperationalLimit]] = defaultdict(list)  # By set and class.
     for limit in filter(_is_emergency_limit, limits):
         groups[limit.set_id if limit.set_id in complete_ids else "", limit.item.class_name].append(limit)
-    covered_ids = {set_id for set_id, _ in groups}
-    uncovered_ids = set() if "" in covered_ids else complete_ids - covered_ids
-    permanent = [limit for limit in limits if limit.kind == "patl" and limit.set_id in uncovered_ids]
+    permanent = all_permanent = [limit for limit in limits if limit.kind == "patl"]
+    for set_id, class_name in groups:
+        candidates = [limit for limit in all_permanent if set_id in ("", limit.set_id)]
+        replaced = [limit for limit in candidates if limit.item.class_name == class_name] or candidates
+        permanent = [limit for limit in permanent if limit not in replaced]
     shortest = [min(group, key=attrgetter("duration_s", "value")) for group in groups.values()]
     transient = [limit for limit in temporary if not _is_emergency_limit(limit)]
     return [[*permanent, *temporary], [*permanent, *transient, *shortest]]
