@@ -14,6 +14,7 @@ from tdopf.model.errors import InputError
 from testbed.grids import write_grid_directory
 from tests.support.engine_results import read_grid
 from tests.support.replay import assert_replay_agrees
+from tests.verification.test_release_check import edit_table
 
 # The line loses 3% of the power, and one load follows the voltage. The generator is cheap, so it runs.
 MODEL = """\
@@ -212,3 +213,14 @@ def test_last_draw_gives_the_last_load(tmp_path, commands, load_scale, secondary
         draw_mw = read_outcome(solver.solve_forecast(parse_rows(grid, f"f,load.a,,{load_scale}")))[0]
         files = solver.solve_forecast(parse_rows(grid, f"f,feeder,{draw_mw}"))
     assert read_load_scale(files) == pytest.approx(load_scale, rel=1e-3)
+
+
+@pytest.mark.parametrize("column", ["load_scale", "disconnected_mw"])
+@pytest.mark.parametrize("value", [0.5, float("nan")])
+def test_edited_live_column_is_rejected(grid, column, value):
+    forecast = parse_rows(grid, "f,feeder,1.3", "f,line.switch,,,false")
+    files = solve_grid(grid, forecast, process_count=1)
+    edited = edit_table(files, "boundaries", lambda frame: frame.assign(**{column: value}))
+    assert [(each.feeder, each.limit) for each in verify_result(grid, forecast, edited).violations] == [("f", column)]
+    earlier = edit_table(files, "boundaries", lambda frame: frame.drop(columns=column))
+    assert verify_result(grid, forecast, earlier).passed

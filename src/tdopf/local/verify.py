@@ -28,9 +28,19 @@ from tdopf.model.feeder_outage import de_energise_feeder, is_de_energised
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.result import Columns, get_shed_fractions
-from tdopf.model.result_tables import DERS, DEVICES, FEEDER_TABLES, LIMITS, NODES, RESULT_TABLES, SHEDDING, Origin
+from tdopf.model.result_tables import (
+    BOUNDARIES,
+    DERS,
+    DEVICES,
+    FEEDER_TABLES,
+    LIMITS,
+    NODES,
+    RESULT_TABLES,
+    SHEDDING,
+    Origin,
+)
 from tdopf.results.case_forecast import resolve_case_forecast
-from tdopf.results.feeder_case import add_parked_rows, prepare_feeder
+from tdopf.results.feeder_case import LiveState, add_parked_rows, build_live_columns, prepare_feeder
 from tdopf.results.security import CaseScreening
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
@@ -43,11 +53,12 @@ from tdopf.verification.grid import (
     verify_grid,
     verify_transmission,
 )
+from tdopf.verification.live_columns import verify_live_columns
 from tdopf.verification.shortage import verify_causes, verify_feeder_shedding
 from tdopf.verification.stored_energy import verify_stored_energy
 from tdopf.verification.summary import summarize_degradation, verify_prices, verify_summary
 
-_FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
+_FeederOutcome = tuple[FeederCheck, Columns, bytes, LiveState | None]  # With the binding limits and the tables' digest.
 
 _FEEDERS_PER_TASK = 16
 _PRICED_TABLES = [table for table in RESULT_TABLES if table.price_schema and table.origin is not Origin.DERIVED]
@@ -103,11 +114,12 @@ def verify_result(
         if stated_kwh is not None and not check.violations:
             names = tables[DERS.name]["element"]
             check = replace(check, violations=tuple(verify_stored_energy(feeder, conditions, names, stated_kwh)))
-        return check, limits, compute_tables_digest(tables, FEEDER_TABLES)
+        return check, limits, compute_tables_digest(tables, FEEDER_TABLES), case.live_state
 
     outcomes = map_in_forks(verify_feeder_tables, len(grid.feeders), process_count, _FEEDERS_PER_TASK)
-    checks, feeder_digests, expected_limits = [], [], {}
-    for check, limits, feeder_digest in outcomes:
+    checks, feeder_digests, expected_limits, live_states = [], [], {}, []
+    for check, limits, feeder_digest, live_state in outcomes:
+        live_states.append(live_state)
         checks.append(check)
         expected_limits[check.feeder] = limits
         feeder_digests.append(feeder_digest)
@@ -152,6 +164,10 @@ def verify_result(
             prices = decode_optional_columns(files, table.file_name, table.price_schema)
             violations += verify_prices(None, table.file_name, prices)
         violations += verify_excesses(summary, stated_excesses, excesses)
+        live_columns = build_live_columns(live_states)
+        stated = decode_optional_columns(files, BOUNDARIES.file_name, dict.fromkeys(live_columns, float))
+        names = transmission[BOUNDARIES.name]["feeder"]
+        violations += verify_live_columns(names, stated, header.feeder_names, live_columns)
     return replace(report, violations=(*report.violations, *violations))
 
 
