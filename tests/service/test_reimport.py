@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tdopf.api.errors import ConflictError, InvalidRequestError, NotFoundError
-from tdopf.cluster.catalog import reimports
+from tdopf.cluster.catalog import keys, reimports
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.cluster.runtime.status import NodeStatus
@@ -157,6 +157,9 @@ def test_refusal_outlasts_the_lease_of_its_gateway(cluster, client, grid):
     cluster.run(report_refusal)
     with pytest.raises(ConflictError, match=r"isource\.i"):
         publish_forecast(client, grid, 0)
+    client.delete_grid(grid)
+    items = cluster.run(lambda context: context.etcd.get_prefix(keys.REIMPORT_REFUSALS + grid)).items
+    assert not items
 
 
 def test_refused_import_is_repeated_at_doubling_intervals(monkeypatch):

@@ -47,3 +47,9 @@ def test_closing_the_generator_ends_a_running_task():
     process_id = next(results)
     results.close()
     assert not psutil.pid_exists(process_id)
+
+
+def test_task_that_times_out_without_using_the_cpu_is_repeated(tmp_path):
+    """A paused process gets its alarm as soon as it continues."""
+    task = (str(tmp_path / "marker"), int(signal.SIGALRM))
+    assert list(map_in_subprocesses(send_signal_once, [task])) == [signal.SIGALRM]

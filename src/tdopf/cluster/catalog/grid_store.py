@@ -505,7 +505,7 @@ class GridStore:
 
         It fails only if ``grid`` is already deleted, so neither a retransmission nor a race deletes a successor.
         """
-        prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS)
+        prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS, keys.REIMPORT_REFUSALS)
         writes: list[Operation] = [Delete(prefix + name) for prefix in prefixes]
         for prefix in (keys.STUDY_CLAIMS, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS, keys.CASE_WRITES):
             writes.append(Delete(f"{prefix}{name}/", get_prefix_end(f"{prefix}{name}/")))

@@ -18,6 +18,8 @@ from multiprocessing.connection import Connection, Pipe
 from queue import SimpleQueue
 from typing import Any, TypeVar, get_type_hints
 
+import psutil
+
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD, SINGLE_THREAD_ENVIRONMENT, count_cores
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.model.errors import InputError
@@ -31,7 +33,17 @@ MAX_PROCESS_MEMORY_BYTES = 8 << 30
 _ENGINE_NAME = "the OpenDSS engine"
 # No model raises these. They come from the kernel's OOM killer, a service manager or an operator.
 _EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+# With less CPU time than this fraction of its timeout, a task may have been paused or starved, and is repeated once.
+_BUSY_FRACTION = 0.5
 _PENDING_TASKS_PER_PROCESS = 8  # Bounds the results held in memory behind a slow task or a slow consumer.
+
+
+def _read_cpu_seconds(process: subprocess.Popen[bytes]) -> float:
+    try:
+        times = psutil.Process(process.pid).cpu_times()
+    except psutil.NoSuchProcess:  # ``cancel`` has reaped it.
+        return 0.0
+    return float(times.user + times.system)
 
 
 class _Subprocess:
@@ -66,20 +78,24 @@ class _Subprocess:
                 pass_fds=[descriptor],
             )
 
-    def run_task(self, task: object, was_killed: bool = False) -> Any:
-        """``was_killed`` is True if one of ``_EXTERNAL_SIGNALS`` has ended an earlier attempt of ``task``."""
+    def run_task(self, task: object, was_killed: bool = False, has_timed_out: bool = False) -> Any:
+        """The flags say whether one of ``_EXTERNAL_SIGNALS``, or the timeout, has ended an earlier attempt."""
         is_fresh = self._process is None
         self._process = process = self._process or self._start_process()
         if self._is_cancelled:
             raise CancelledError
+        start_cpu_seconds = _read_cpu_seconds(process)
         try:
             self._connection.send_bytes(encode_value(task))
             problems = decode_value(self._connection.recv_bytes(), list[str])
             return InputError(*problems) if problems else decode_value(self._connection.recv_bytes(), self._result_type)
         except (EOFError, OSError):
+            cpu_seconds = _read_cpu_seconds(process) - start_cpu_seconds
             exit_code = process.wait()
             self.close()
         if exit_code == -signal.SIGALRM:
+            if not has_timed_out and cpu_seconds < _BUSY_FRACTION * self._timeout_seconds:
+                return self.run_task(task, was_killed, has_timed_out=True)
             return InputError(f"{self._library_name} exceeded the timeout of {self._timeout_seconds} s on this model")
         if self._is_cancelled:
             raise CancelledError
@@ -89,9 +105,9 @@ class _Subprocess:
                     f"{self._library_name} process was killed twice, last by {signal.Signals(-exit_code).name}; "
                     "the machine may lack memory"
                 )
-            return self.run_task(task, was_killed=True)
+            return self.run_task(task, was_killed=True, has_timed_out=has_timed_out)
         if not is_fresh:  # An earlier model may have corrupted the engine's heap.
-            return self.run_task(task, was_killed)
+            return self.run_task(task, was_killed, has_timed_out)
         return InputError(f"{self._library_name} process crashed on this model with exit code {exit_code}")
 
     def cancel(self) -> None:
