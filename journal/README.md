@@ -38,7 +38,6 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [raw-stored-states](bugs/raw-stored-states.md),
 [ready-replica-lacks-restored-blobs](bugs/ready-replica-lacks-restored-blobs.md),
 [reboot-beside-a-dead-host](bugs/reboot-beside-a-dead-host.md),
-[rebuild-excludes-restored-contribution](bugs/rebuild-excludes-restored-contribution.md),
 [replay-does-not-converge](bugs/replay-does-not-converge.md),
 [solvable-outage-reported-as-collapse](bugs/solvable-outage-reported-as-collapse.md),
 [unbalanced-island-fails-grid](bugs/unbalanced-island-fails-grid.md),
@@ -360,6 +359,10 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A collapsed feeder with a delta load can get no verdict](bugs/collapse-with-delta-load.md)
 - [A fault campaign ended without a successful withdrawal](bugs/campaign-without-withdrawal.md)
 - [A write failed while `set-address` moved the storage nodes](bugs/write-fails-after-two-moves.md)
+- [A temporary current limit lifted a permanent limit in MVA](bugs/cgmes-temporary-limit-of-another-class.md)
+- [`shunt.*,true` left a shunt out of service](bugs/class-row-leaves-shunt-open.md)
+- [A paused engine made a reimport refuse forecasts](bugs/paused-engine-refuses-model.md)
+- [`tdopf verify` accepted an edited `load_scale`](bugs/verify-ignores-load-scale.md)
 
 ## Bugs found in 7f6e97a7
 

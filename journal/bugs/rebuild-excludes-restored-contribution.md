@@ -6,11 +6,12 @@
 
 **Cause.** `resume` replaces the cluster's tokens as a precaution, and the merge took that for a revocation.
 
-**Fix.** `restore` clears a contribution's `token_digest` unless the backup lists the token as revoked.
+**Failed attempt.** `restore` cleared a contribution's `token_digest` unless the backup listed the token as revoked. A later independent test showed that restored rows were then merged
+after a deliberate revocation that the backup predates, or that follows the restoration. `take-over` still excluded the pending rows.
 
-**Not changed.** `take-over` replaces the tokens too, and its pending rows of those tokens are excluded, with that reason.
+**Fix.** A token's record says why it was replaced: `precautionary_digests` are those that only `resume` or `take-over` has retired, and their rows stay valid.
+When two records are merged, a token that either has revoked stays revoked, and the current token of a lost rotation is precautionary.
 
-**Test.** `test_restored_rows_of_the_clusters_token_are_excluded_only_if_the_backup_lists_it_as_revoked`.
+**Cost.** One optional field. A gateway of b9ffad89 drops it, and a backup lists every earlier token as revoked; both then exclude the rows, which is the safe side.
 
-**Open.** A later independent test showed that restored rows are also merged after a deliberate revocation that the backup predates, as in b9ffad89. A token's record does not say why it was replaced,
-so `restore` cannot tell the two apart (`test_restored_rows_are_excluded_if_their_token_was_revoked_after_the_backup`).
+**Tests.** Three in `tests/cluster/backup/test_restored_tokens.py`, and `test_lost_rotation_revokes_the_earlier_token_but_not_its_own`.

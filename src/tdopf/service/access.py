@@ -181,11 +181,11 @@ class AccessControl:
         await asyncio.sleep(max(_PROPAGATION_SECONDS - overlap_seconds, 0.0))
 
     def list_expired_digests(self) -> set[str]:
-        """Return the digests of the cluster's earlier tokens whose overlap has ended."""
+        """Return the digests of the cluster's tokens that an administrator has replaced, whose overlap has ended."""
         rotations, now = self._rotations.values(), CLUSTER_CLOCK.get_time()
         valid = {compute_token_digest(each.token) for each in rotations}
         valid |= {digest for each in rotations for digest, time in each.expiry_times.items() if now < time}
-        return {digest for each in rotations for digest in each.known_digests} - valid
+        return {digest for each in rotations for digest in each.revoked_digests} - valid
 
     async def list_named_tokens(self) -> list[NamedToken]:
         await self.refresh_rotations()

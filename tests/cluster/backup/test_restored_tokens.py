@@ -66,8 +66,8 @@ def test_restored_rows_of_the_clusters_token_are_excluded_only_if_the_backup_lis
             assert dict(list_statuses(client, "main", "latest")) == {FEEDERS[0]: "merged", FEEDERS[1]: "excluded"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restoration detaches rows from their token")
-def test_restored_rows_are_excluded_if_their_token_was_revoked_after_the_backup(tmp_path):
+@pytest.mark.parametrize("is_restored_first", [False, True])
+def test_restored_rows_are_excluded_if_their_token_was_revoked_after_the_backup(tmp_path, is_restored_first):
     with (
         start_cluster(tmp_path / "cluster") as cluster,
         Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
@@ -76,11 +76,29 @@ def test_restored_rows_are_excluded_if_their_token_was_revoked_after_the_backup(
         with Client(cluster.urls, cluster.tokens.submit, timeout=60) as operator:
             operator.contribute_rows("main", encode_rows(FEEDERS[0], 0.5), format_interval(0))
         run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
-        run_tdopf("token", "rotate", "submit", "--no-overlap", cluster=cluster)
         client.delete_grid("main")
-        run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        rotate = partial(run_tdopf, "token", "rotate", "submit", "--no-overlap", cluster=cluster)
+        restore = partial(run_tdopf, "cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        for run_command in (restore, rotate) if is_restored_first else (rotate, restore):
+            run_command()
         publish_forecast(client, "main", 0)
         assert list_statuses(client, "main", "latest") == [(FEEDERS[0], "excluded")]
+
+
+def test_pending_rows_outlast_the_replacement_of_their_token_by_a_recovery(tmp_path):
+    with start_cluster(tmp_path / "cluster") as cluster:
+        with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
+            client.add_grid(write_grid(tmp_path / "grid", "main"))
+            client.contribute_rows("main", encode_rows(FEEDERS[0], 0.5), format_interval(0))
+        revocations = {compute_token_digest(cluster.tokens.admin): 0.0}
+        cluster.run(lambda context: apply_revocations(context, revocations, ["admin"]))  # As take-over does.
+        rotations = cluster.run(read_replica_rotations)
+        token = max((each["admin"] for each in rotations if each), key=lambda each: each.generation).token
+        with Client(cluster.urls, token, timeout=60) as client:
+            publish_forecast(client, "main", 0)
+            assert list_statuses(client, "main", "latest") == [(FEEDERS[0], "merged")]
+        with Client(cluster.urls, cluster.tokens.admin) as client, pytest.raises(AccessDeniedError):
+            client.get_grid("main")
 
 
 def test_replacement_of_a_token_is_reported_before_it_takes_effect(tmp_path, caplog):

@@ -77,3 +77,16 @@ def test_later_rotation_is_followed_in_either_order_even_if_it_reinstates_a_toke
     earlier, later = replace(rotate_in_turn(tokens[0]), generation=1), rotate_in_turn(*tokens)
     assert select_newer_rotation(earlier, later, is_from_etcd=is_from_etcd) == later
     assert select_newer_rotation(later, earlier, is_from_etcd=is_from_etcd) == later
+
+
+@pytest.mark.parametrize("is_from_etcd", [False, True])
+def test_lost_rotation_revokes_the_earlier_token_but_not_its_own(is_from_etcd):
+    initial = resolve_rotations(FILE_TOKENS, {})["admin"]
+    lost, digests = rotate_token(initial, "second", 0, 1), initial.known_digests
+    recovered = TokenRotation(lost.generation + 1, initial.file_token_digest, "new", {}, digests, digests)
+    assert not recovered.revoked_digests
+    for pair in ((lost, recovered), (recovered, lost)):
+        merged = select_newer_rotation(*pair, is_from_etcd=is_from_etcd)
+        assert (merged.token, merged.revoked_digests) == ("new", digests)
+        assert select_newer_rotation(merged, merged, is_from_etcd=is_from_etcd) == merged
+    assert rotate_token(merged, "third", 0, 3).revoked_digests == digests | {compute_token_digest("new")}

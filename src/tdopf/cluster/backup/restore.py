@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
-from tdopf.cluster.backup.tokens import detach_unrevoked_senders, read_saved_tokens, restore_named_tokens
+from tdopf.cluster.backup.tokens import read_saved_tokens, restore_named_tokens
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveRoot, omit_lost_blobs
 from tdopf.cluster.catalog.changes import create_change_put
@@ -146,7 +146,7 @@ async def restore_backup(
         history = snapshot.clock_history
         clock_gaps = history.add_reading(now.clamp_time(time.time()), 0.0).gaps if history else ()
         grids = tuple(
-            _adapt_grid(detach_unrevoked_senders(grid, revocations), unused, damaged, created_at, clock_gaps)
+            _adapt_grid(grid, unused, damaged, created_at, clock_gaps)
             for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )
         grids = tuple([await _drop_lost_archive_blobs(context.blobs, grid, damaged) for grid in grids])

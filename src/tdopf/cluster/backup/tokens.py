@@ -1,6 +1,5 @@
 """Which tokens of a backup a restoration keeps, and which stay revoked."""
 
-from collections.abc import Iterable
 from contextlib import suppress
 
 from msgspec import json
@@ -9,9 +8,6 @@ from msgspec.structs import replace
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.snapshot import Snapshot
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.checksums import create_record_put
-from tdopf.cluster.catalog.contributions import SHORT_DIGEST_LENGTH
-from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.named_tokens import (
     NamedTokens,
     read_named_tokens,
@@ -68,18 +64,3 @@ async def restore_named_tokens(
     await recover_named_tokens(context, 0, restore_record)
     current = (await read_named_tokens(context.etcd)).record
     return sum(not current.has_digest(digest) for digest in saved.tokens | snapshot.named_tokens.tokens)
-
-
-def detach_unrevoked_senders(grid: GridSnapshot, revoked_digests: Iterable[str]) -> GridSnapshot:
-    """Clear each contribution's ``token_digest`` unless it is in ``revoked_digests``.
-
-    A rebuild replaces the cluster's own tokens as a precaution, which does not invalidate the rows that they sent.
-    """
-    revoked, values = {digest[:SHORT_DIGEST_LENGTH] for digest in revoked_digests}, dict(grid.values)
-    prefix = keys.format_contribution_prefix(grid.record.name)
-    for key in [key for key in values if key.startswith(prefix)]:
-        stored = json.decode(values[key], type=FeederContributions).contributions
-        updated = tuple(each if each.token_digest in revoked else replace(each, token_digest="") for each in stored)
-        if updated != stored:
-            values[key] = create_record_put(key, FeederContributions(updated)).value.decode()
-    return replace(grid, values=values)

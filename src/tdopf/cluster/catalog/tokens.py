@@ -39,10 +39,17 @@ class TokenRotation(Struct, frozen=True):
     expiry_times: dict[str, float] = {}  # By the digest of each earlier token.
     # Of every earlier token, and of each outdated token of a ``tokens.json``. Directory version 3 did not record them.
     retired_digests: frozenset[str] = frozenset()
+    # Of the earlier tokens that only a recovery has replaced. They grant no access, but their contributions stay valid.
+    precautionary_digests: frozenset[str] = frozenset()
 
     @property
     def known_digests(self) -> frozenset[str]:
         return self.retired_digests | {self.file_token_digest, compute_token_digest(self.token), *self.expiry_times}
+
+    @property
+    def revoked_digests(self) -> frozenset[str]:
+        """Those of the tokens that an administrator has replaced, including any with an overlap."""
+        return self.known_digests - {compute_token_digest(self.token)} - self.precautionary_digests
 
 
 Rotations = dict[str, TokenRotation]  # By scope: a field name of ``Tokens``.
@@ -74,7 +81,14 @@ def select_newer_rotation(known: TokenRotation, received: TokenRotation, *, is_f
         is_known_newer = not is_from_etcd and not is_descendant and _has_replaced_token(known, received)
     newer, older = (known, received) if is_known_newer else (received, known)
     # A gateway of directory version 3 drops the retired digests when it writes a record.
-    return retire_digests(newer, older.known_digests)
+    merged = retire_digests(newer, older.known_digests)
+    return _set_revoked_digests(merged, newer.revoked_digests | older.revoked_digests)
+
+
+def _set_revoked_digests(rotation: TokenRotation, digests: Iterable[str]) -> TokenRotation:
+    """Return ``rotation`` with every earlier token that is not among ``digests`` as precautionary."""
+    earlier = rotation.known_digests - {compute_token_digest(rotation.token)}
+    return replace(rotation, precautionary_digests=earlier.difference(digests))
 
 
 def _has_replaced_token(rotation: TokenRotation, other: TokenRotation) -> bool:
@@ -127,7 +141,9 @@ def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation
             rotation = TokenRotation(0, compute_token_digest(first_token), first_token)
         elif token and digest not in rotation.known_digests and not _is_damaged_token(token, rotation):
             generation = compute_next_generation(rotation.generation, CLUSTER_CLOCK.get_time())
-            rotation = TokenRotation(generation, digest, token, retired_digests=rotation.known_digests)
+            rotation = TokenRotation(
+                generation, digest, token, {}, rotation.known_digests, rotation.precautionary_digests
+            )
         resolved[scope] = rotation
     return resolved
 
@@ -166,7 +182,8 @@ def rotate_token(
     generation = compute_next_generation(current.generation, CLUSTER_CLOCK.get_time(), counter)
     # A record lists its own token as retired only if it has reinstated it.
     retired = current.retired_digests.union(current.expiry_times) if token == current.token else current.known_digests
-    return TokenRotation(generation, current.file_token_digest, token, unexpired, retired)
+    precautionary = current.precautionary_digests - {compute_token_digest(token)}
+    return TokenRotation(generation, current.file_token_digest, token, unexpired, retired, precautionary)
 
 
 async def read_replica_items(context: ClusterContext, read: Get) -> list[list[KeyValue]]:
@@ -224,6 +241,7 @@ async def apply_revocations(
 
     One transaction changes every scope. A reinstated token is replaced too, because an old copy of etcd can lack its
     second revocation. All tokens of ``replaced_scopes`` end at once. No overlap outlasts its time in ``revocations``.
+    With ``replaced_scopes``, the call is a recovery's, and every token that it retires is precautionary.
     """
     new_tokens = asdict(generate_tokens())
     now = await measure_timestamp(context)
@@ -237,6 +255,9 @@ async def apply_revocations(
             )
             for scope, token in new_tokens.items()
         }
+        for scope, rotation in rotations.items():
+            revoked_digests = rotation.revoked_digests.union(() if replaced_scopes else revocations)
+            updated[scope] = _set_revoked_digests(updated[scope], revoked_digests)
         writes = [
             create_record_put(keys.TOKENS + scope, each) for scope, each in updated.items() if each != rotations[scope]
         ]
