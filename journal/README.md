@@ -206,6 +206,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [Six ranges of the secure day, and its gain over 791859b1](measurements/secure-day-final.md)
 - [The secure day with one deadline](measurements/one-deadline.md)
 - [A rolling upgrade from b9ffad89](measurements/upgrade-from-b9ffad89.md)
+- [Where the secure day's time goes on hard networks](measurements/time-breakdown-hard-networks.md)
 
 ## Bugs found in b9ffad89
 
