@@ -37,7 +37,7 @@ def write_rts_grid(directory, feeder_count, *, seed=7, month=8, models=PUBLIC_MO
     in_service[renewable_rows] = True
     minimum_scale = min(1, _MINIMUM_GENERATION_FRACTION * load_mw.min() / generators.p_min_mw[thermal_rows].sum())
     generators = replace(generators, in_service=in_service, p_min_mw=minimum_scale * generators.p_min_mw)
-    buses, feeder_rows, battery_kwh = write_feeders(directory, network.buses, models, feeder_count, rng)
+    buses, feeder_rows, battery_kwh = write_feeders(directory, network, models, feeder_count, rng)
     network = replace(network, buses=buses, generators=generators)
     (directory / "transmission.m").write_text(format_matpower(network, "rts_gmlc"))
     shutil.copyfile(_DIRECTORY / "NOTICE.md", directory / "NOTICE.md")
