@@ -47,13 +47,12 @@ def install_plan_faults(switch_directory):
             raise RuntimeError("screening has failed")
         return plan.refit_rows(security)
 
-    async def wait_with_faults(work, job, end_time):
+    async def wait_with_faults(work, job):
         if (switch_directory / TIMEOUT_SWITCH).exists():
-            job.start_plan()
             while not (switch_directory / STARTED_FILE).exists():
                 await asyncio.sleep(0.01)
             raise policy._NoTimeError
-        return await wait_for_plan(work, job, end_time)
+        return await wait_for_plan(work, job)
 
     def count_interruptions_with_faults(case):
         return 2 if (switch_directory / INTERRUPTED_SWITCH).exists() else count_interruptions(case)

@@ -20,7 +20,7 @@ from tdopf.model.forecast import Forecast, OverrideTable, create_empty_forecast
 from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
 from tdopf.results.case_executor import LatePlan, PlanComputation, PointObserver, SolvePoint, SolveStoppedError
-from tdopf.results.lifecycle import Case, CaseIdentity, derive_initial_state, record_elapsed_time
+from tdopf.results.lifecycle import Case, CaseIdentity, ProgressObserver, derive_initial_state, record_elapsed_time
 from tdopf.results.look_ahead.plan_job import PlanState
 from tdopf.results.look_ahead.policy import execute_case
 from tdopf.results.look_ahead.reduction import ReducedFeeder
@@ -152,7 +152,14 @@ class _Executor:
         return None
 
     async def solve_case(
-        self, case: Case, observe_point: PointObserver[_Result], *, defers_screening: bool, is_cold: bool = False
+        self,
+        case: Case,
+        observe_point: PointObserver[_Result],
+        *,
+        defers_screening: bool,
+        is_cold: bool = False,
+        permits_reduction: bool = False,
+        observe_progress: ProgressObserver | None = None,
     ) -> None:
         solver, case = self._solver, case.attach_screening_pool(self._solver.screening_pool)
 
@@ -165,7 +172,8 @@ class _Executor:
         solver.call_shards("begin_case", case.forecast.feeders)
         control, warm_start = SolveControl(defers_screening, report_solution), None if is_cold else solver.warm_start
         with suppress(SolveStoppedError):
-            master = case.solve_master(solver, warm_start, self._observe_iteration, solver.options, control)
+            arguments = self._observe_iteration, solver.options, control, observe_progress
+            master = case.solve_master(solver, warm_start, *arguments)
             capture = partial(self._capture_solution, case, lambda: master)
             await observe_point(SolvePoint(None, False, master.has_deferred_screening, capture))
 

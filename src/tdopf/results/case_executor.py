@@ -7,7 +7,7 @@ from typing import Any, Generic, Protocol, TypeVar
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.forecast import OverrideTable
-from tdopf.results.lifecycle import Case
+from tdopf.results.lifecycle import Case, ProgressObserver
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.results.screening import ScreeningPool
 from tdopf.results.solved_case import SolvedCase
@@ -52,7 +52,7 @@ PlanComputation = Callable[[ScreeningPool, Callable[[], None]], T]
 
 
 class SolveStoppedError(Exception):
-    """Ends a solve at the point at which its observer has asked for that."""
+    """Ends a solve for which an observer of its points or of its progress has asked."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,9 +71,19 @@ class CaseExecutor(Protocol[Result_co]):
         """Call ``function``, which may block."""
 
     async def solve_case(
-        self, case: Case, observe_point: PointObserver[Result_co], *, defers_screening: bool, is_cold: bool = False
+        self,
+        case: Case,
+        observe_point: PointObserver[Result_co],
+        *,
+        defers_screening: bool,
+        is_cold: bool = False,
+        permits_reduction: bool = False,
+        observe_progress: ProgressObserver | None = None,
     ) -> None:
-        """Solve ``case`` cold or from the last published result, or raise ``SolveError``. No two may overlap."""
+        """Solve ``case`` cold or from the last published result, or raise ``SolveError``. No two may overlap.
+
+        With ``permits_reduction``, ``observe_point`` may call ``reduce_feeders`` at any point before the end.
+        """
 
     def is_interruption(self, error: Exception) -> bool:
         """Return whether ``error`` must end this start of the case, and not only cost it its plan."""
@@ -82,7 +92,7 @@ class CaseExecutor(Protocol[Result_co]):
         """Count the time until the next ``solve_case`` as the plan's."""
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> Sequence[ReducedFeeder]:
-        """This must not overlap a solve."""
+        """This changes no feeder's state. It overlaps a solve only as ``solve_case`` permits."""
 
     async def compute_plan(self, function: PlanComputation[T]) -> T:
         """This may overlap a solve, and may outlast the case as part of a ``LatePlan``."""

@@ -91,8 +91,9 @@ def test_plan_is_published_verified_and_replayed(cluster, client, grid, tmp_path
             == ("plan.parquet" in result.info.file_sizes)
             == (result is not replayed)
         )
-    # The required solve also calibrates the feeders. Their reduction and the solve with the plan follow.
-    assert warm.info.counters["attempt"] - cold.info.counters["attempt"] == 3 and warm.summary.warm_started
+    # The feeders' reduction and one solve are the only attempts of a warm case.
+    assert warm.info.counters["attempt"] - cold.info.counters["attempt"] == 2 and warm.summary.warm_started
+    assert cold.summary.solve_path[0].startswith("plan_calibration") and not cold.summary.warm_started
     assert client.read_initial_state(grid, cold.case.case_id) == replayed.read_file("initial_state.parquet")
     plan = warm.read_table("plan")
     # Each advisory ramp keeps its margin of 0.01 MW and 0.1%.

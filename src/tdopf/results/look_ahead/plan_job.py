@@ -4,13 +4,17 @@ import asyncio
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 from typing import Any
 
 import numpy as np
 
+from tdopf.model.arrays import FloatArray
 from tdopf.model.forecast import join_advisory_overrides
 from tdopf.model.plan import PlanFailure
 from tdopf.results.case_executor import CaseExecutor, LatePlan
+from tdopf.results.lifecycle import Case
+from tdopf.results.look_ahead.direct_solve import are_loads_similar
 from tdopf.results.look_ahead.horizon import ExactFeeders, raise_supply_voltages, record_exact_feeders
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner
 from tdopf.results.look_ahead.reduction import ReducedFeeder
@@ -25,38 +29,55 @@ class PlanState:
 
     exact_feeders: ExactFeeders | None = None
     warm_start: bytes | None = None
+    # These two only decide whether the next case has a direct solve.
+    first_solution_seconds: float = inf  # Of its last solve, if that had a deadline.
+    load_mw: FloatArray | None = None  # Of each bus, and then of each feeder.
+
+    def get_exact_feeders(self, case: Case) -> ExactFeeders | None:
+        exact = self.exact_feeders
+        return exact if exact and exact.model_digest == case.identity.model_digest else None
+
+    def lacks_calibration(self, case: Case) -> bool:
+        return bool(case.header.feeder_names) and not self.get_exact_feeders(case)
 
 
 class PlanJob:
     def __init__(self, executor: CaseExecutor[Any], planner: Planner, previous: PlanState) -> None:
         self._executor, self._planner, self._case = executor, planner, planner.case
-        exact = previous.exact_feeders
-        self._exact = exact if exact and exact.model_digest == self._case.identity.model_digest else None
+        self._exact, self._previous_load_mw = previous.get_exact_feeders(self._case), previous.load_mw
+        self._load_mw: FloatArray | None = None  # It is known once the feeders are reduced.
         self._warm_start = previous.warm_start  # From which this plan starts.
-        self.calibration: SolvedCase | None = None  # The solution without a plan, if ``needs_calibration`` held.
         self._reduced: Sequence[ReducedFeeder] = ()
         self._task: asyncio.Task[AppliedPlan] | None = None
         self._is_computing = False  # The preceding case's late plan has ended.
         self._applied: AppliedPlan | None = None
 
     @property
-    def needs_calibration(self) -> bool:
-        return bool(self._case.header.feeder_names) and not (self._exact or self.calibration)
+    def has_similar_loads(self) -> bool:
+        """Return whether the reduced case resembles the preceding one."""
+        return self._load_mw is not None and are_loads_similar(self._load_mw, self._previous_load_mw)
 
-    async def reduce_feeders(self) -> None:
+    @property
+    def is_ready(self) -> bool:
+        """Any thread may read this."""
+        return self._applied is not None
+
+    async def reduce_feeders(self, unplanned: SolvedCase | None) -> None:
+        """If no earlier result calibrates the feeders, this case's solution without a plan does."""
         case = self._case
-        if self.calibration:
-            voltage_pu = case.get_bus_voltages(self.calibration.master)
-        elif self._exact:
-            voltage_pu = self._exact.voltage_pu
-        elif self.needs_calibration:
-            raise SolveError("the solve that calibrates the feeders did not converge")
-        else:
-            return
-        overrides = await self._executor.compute(partial(join_advisory_overrides, case.forecast))
-        self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
-        if self.calibration:
-            self._exact = await self._executor.compute(partial(self._record_feeders, self.calibration))
+        if case.header.feeder_names:
+            if self._exact:
+                voltage_pu = self._exact.voltage_pu
+            elif unplanned:
+                voltage_pu = case.get_bus_voltages(unplanned.master)
+            else:
+                raise SolveError("the solve that calibrates the feeders did not converge")
+            overrides = join_advisory_overrides(case.forecast)
+            self._reduced = await self._executor.reduce_feeders(overrides, np.where(voltage_pu > 0, voltage_pu, 1.0))
+            if unplanned and not self._exact:
+                self._exact = await self._executor.compute(partial(self._record_feeders, unplanned))
+        feeder_mw = [feeder.load_mva[0].real for feeder in self._reduced]
+        self._load_mw = np.append(case.forecast.transmission.buses.load_mw, feeder_mw)
 
     async def solve_plan(self) -> AppliedPlan:
         """Raise ``SolveError`` if the plan does not converge. It follows ``reduce_feeders``."""
@@ -65,17 +86,26 @@ class PlanJob:
         self._applied = await self._executor.compute_plan(self._compute_plan)
         return self._applied
 
-    def start_plan(self) -> asyncio.Task[AppliedPlan]:
+    def start_plan(self) -> None:
         """Run ``solve_plan`` until it ends, until ``cancel_plan``, or as a late plan after ``conclude_plan``."""
         self._task = asyncio.create_task(self.solve_plan())
         self._task.add_done_callback(lambda task: task.cancelled() or task.exception())  # The case may not read it.
-        return self._task
+
+    async def wait_for_end(self, timeout_seconds: float) -> bool:
+        """Return whether the started plan has converged or failed."""
+        assert self._task
+        return bool((await asyncio.wait([self._task], timeout=timeout_seconds))[0])
+
+    def get_plan(self) -> AppliedPlan:
+        """Return the started plan, which must have ended, or raise its error."""
+        assert self._task
+        return self._task.result()
 
     def cancel_plan(self) -> None:
         if self._task:
             self._task.cancel()
 
-    async def conclude_plan(self, published: SolvedCase) -> PlanState:
+    async def conclude_plan(self, published: SolvedCase, first_solution_seconds: float) -> PlanState:
         """Return the state for the next case, and leave the plan's remaining work to the executor."""
         exact = self._exact
         if self._reduced:
@@ -89,7 +119,7 @@ class PlanJob:
             self._executor.finish_plan_later(LatePlan(warm_start, self._finish_plan, self._task))
         else:
             self.cancel_plan()
-        return PlanState(exact, warm_start)
+        return PlanState(exact, warm_start, first_solution_seconds, self._load_mw)
 
     def _compute_plan(self, pool: ScreeningPool, check_continuation: Callable[[], None]) -> AppliedPlan:
         horizon = self._planner.build_horizon(self._reduced, self._exact)

@@ -77,7 +77,11 @@ class Planner:
         """Return the case with an initial state that tells a replay not to plan."""
         return self._create_case(build_plan_rows(0.0, compute_inputs_digest(self.case.identity)), warnings)
 
-    def _create_case(self, rows: pa.Table, warnings: Sequence[str]) -> Case:
+    def create_case_without_terms(self) -> Case:
+        """Return the case from which the original of a replay was planned."""
+        return self._create_case(None, ())
+
+    def _create_case(self, rows: pa.Table | None, warnings: Sequence[str]) -> Case:
         forecast = replace(self.forecast, warnings=(*self.forecast.warnings, *warnings))
         state = replace_plan_rows(self.index, self.state, rows)
         return create_case(self.case.header, forecast, state, self.case.identity)

@@ -2,9 +2,10 @@
 
 1. The *required solve* has no plan, and converges before it screens an outage. Its solution is the first incumbent.
    If the case has no further work, this is its only solve. Without a deadline, it runs only to calibrate the feeders.
-2. The feeders are reduced, and the plan is solved. If that is slow, the case is meanwhile solved without it.
+   A case that resembles a quick preceding one omits it, unless later work gets into trouble; see ``direct_solve.py``.
+2. The feeders are reduced, and the plan is solved, beside whatever remains to be solved without it.
 3. The *whole solve* has the plan's terms, and screens as early as it likes. It starts from the last published result,
-   so its numbers do not depend on how far the other solves have come.
+   so its numbers do not depend on how far the other solves have come. After a calibration, it starts from that.
 4. After publication, a late plan is finished, and a large secured one is screened for the N-1 rows of the next one.
 
 At the cutoff, or after a failure of optional work, the incumbent is published. See journal/decisions/one-deadline.md.
@@ -13,9 +14,11 @@ At the cutoff, or after a failure of optional work, the incumbent is published. 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import compress, count
+from math import inf
 from typing import Generic
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_island_rows, replace_plan_rows
@@ -25,16 +28,19 @@ from tdopf.formats.result.files import decode_table
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
 from tdopf.model.unbalanced_islands import list_infeasible_island_buses
-from tdopf.results.case_executor import CaseExecutor, Result_co, SolvePoint
+from tdopf.results.case_executor import CaseExecutor, Result_co, SolvePoint, SolveStoppedError
 from tdopf.results.incumbent import Candidate, Incumbent
-from tdopf.results.lifecycle import Case, CaseIdentity, create_case
+from tdopf.results.lifecycle import Case, CaseIdentity, ProgressObserver, create_case
 from tdopf.results.look_ahead.acceptance import is_suspicion_refuted, revise_terms
+from tdopf.results.look_ahead.direct_solve import DirectSolveMonitor
 from tdopf.results.look_ahead.plan_job import PlanJob, PlanState
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner, compute_inputs_digest
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.pipeline import VerificationError
 from tdopf.results.solved_case import SolvedCase
-from tdopf.solver.interface import ConvergenceError, InfeasibleError, SolveError
+from tdopf.solver.interface import ConvergenceError, InfeasibleError, IterationReport, MasterResult, SolveError
+from tdopf.solver.master.path import SolvePath
+from tdopf.solver.options import DEFAULT_OPTIONS
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +50,7 @@ PLAN_ERROR_MESSAGE = "internal error in a plan"
 _LATE_PLAN_REASON = "the deadline left no time for the plan and a solve with it"
 _LATE_SOLVE_REASON = "its deadline left no time for the rest"
 _REPLAY_REASON = "its initial state records that"
+_CONTINUATION_FRACTION = 0.25  # Of a calibration's time until its first solution.
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,6 +64,14 @@ class CaseOutcome(Generic[Result_co]):
 
 class _NoTimeError(SolveError):
     """Less time is left than this case has needed for such a solve."""
+
+
+class _RequiredSolveError(Exception):
+    """Carries the ``error`` of a required solve past the handlers that would blame the plan for it."""
+
+    def __init__(self, error: Exception) -> None:
+        super().__init__(error)
+        self.error = error
 
 
 async def execute_case(
@@ -101,25 +116,30 @@ class _CaseWork(Generic[Result_co]):
     ) -> None:
         self._executor, self._planner, self._case, self._budget = executor, planner, planner.case, budget
         self._incumbent: Incumbent[Result_co] = Incumbent(budget)
-        self._solve_indices = count()
+        self._solve_indices, self._previous = count(), previous or PlanState()
         self._plan_job: PlanJob | None = None  # Unless the case has no advisory intervals, or has its terms already.
         self._plan_reason, self._stop_reason = _LATE_PLAN_REASON, _LATE_SOLVE_REASON
         if self._case.plan_terms:
             self._plan_reason = _REPLAY_REASON
         elif planner.forecast.advisory:
-            self._plan_job = PlanJob(executor, planner, previous or PlanState())
+            self._plan_job = PlanJob(executor, planner, self._previous)
+        self._active_job = self._plan_job  # None once the plan is dropped.
+        self._plan_end_time: float | None = None  # Until when the plan is awaited. None before its start.
         self._has_plan_error = False
         self._has_required_solve = self._is_required_solve_stopped = False
         self._first_solution: SolvedCase | None = None  # Of the required solve, wherever that stops.
+        self._calibration: MasterResult | None = None  # The solution from which the whole solve continues.
         # How long the required solve has taken until its first solution, and until its last one.
         self._first_solution_seconds = self._last_solution_seconds = 0.0
+        self._whole_solution_seconds = 0.0  # The same for the first solution of the last whole solve.
         self._unplanned: Candidate[Result_co] | SolveError | None = None  # The end of the whole solve without a plan.
 
     async def find_outcome(self) -> CaseOutcome[Result_co]:
         job = self._plan_job
         try:
             candidate = await (self._solve_until_cutoff() if self._budget.is_limited else self._solve_and_verify())
-            plan_state = await job.conclude_plan(candidate.solution.solved) if job else None
+            seconds = self._whole_solution_seconds or self._first_solution_seconds or inf
+            plan_state = await job.conclude_plan(candidate.solution.solved, seconds) if job else None
         except BaseException:
             if job:
                 job.cancel_plan()
@@ -158,18 +178,41 @@ class _CaseWork(Generic[Result_co]):
 
     async def _solve_and_verify(self) -> Candidate[Result_co]:
         """Return the result that the case has without a deadline, or the one without its plan."""
-        case, job = self._case, self._plan_job
-        if case.plan_terms and (stop := await self._executor.compute(partial(_read_stop_point, case))):
-            return await self._repeat_stopped_solve(stop)
-        if job and not self._budget.permits_plan():
-            job, self._plan_reason = None, f"the case was interrupted {self._budget.start_count} times"
-        if self._budget.is_limited or (job and job.needs_calibration):
-            await self._solve_required(job)
-        if job and (planned := await self._try_plan(job)):
+        case, budget = self._case, self._budget
+        if case.plan_terms:
+            if case.plan_terms.look_ahead_minutes and self._previous.lacks_calibration(case):
+                await self._repeat_calibration()
+            if stop := await self._executor.compute(partial(_read_stop_point, case)):
+                return await self._repeat_stopped_solve(stop)
+        if self._active_job and not budget.permits_plan():
+            self._active_job, self._plan_reason = None, f"the case was interrupted {budget.start_count} times"
+        if job := self._active_job:
+            if self._previous.lacks_calibration(case):
+                await self._solve_required(is_calibration=True)
+            elif budget.permits_direct_solve(self._previous.first_solution_seconds):
+                await self._prepare_direct_solve(job)
+            elif budget.is_limited:
+                await self._solve_required()
+            await self._start_plan()
+        if self._active_job and (planned := await self._try_plan(self._active_job)):
             return planned
+        if budget.is_limited and not self._has_required_solve:
+            await self._solve_required()
         unplanned = await self._solve_unplanned()
         await unplanned.verify_result()  # With the reason for which it has no plan.
         return unplanned
+
+    async def _repeat_calibration(self) -> None:
+        """Give a replay the start that its original had under the same conditions."""
+
+        async def observe_point(point: SolvePoint[Result_co]) -> bool:
+            if is_final := _ends_calibration(case, point):
+                self._case = replace(self._case, calibration=(await point.capture_solution()).solved.master)
+            return is_final
+
+        case = await self._executor.compute(self._planner.create_case_without_terms)
+        with suppress(ConvergenceError):
+            await self._executor.solve_case(case, observe_point, defers_screening=True)
 
     async def _repeat_stopped_solve(self, stop: StopPoint) -> Candidate[Result_co]:
         async def observe_point(point: SolvePoint[Result_co]) -> bool:
@@ -186,48 +229,96 @@ class _CaseWork(Generic[Result_co]):
         await candidates[0].verify_result()
         return candidates[0]
 
-    async def _solve_required(self, job: PlanJob | None) -> None:
-        """Stop at the first solution if another solve follows and there is spare time; otherwise solve to the end."""
+    async def _prepare_direct_solve(self, job: PlanJob) -> None:
+        """Start the plan. If it is slow, the required solve runs beside it, and yields to it within the spare time."""
+        budget, get_time = self._budget, asyncio.get_running_loop().time
+        await self._start_plan()
+        if not (self._active_job and job.has_similar_loads):
+            return await self._solve_required()
+
+        def stop_for_plan(_report: IterationReport, path: SolvePath) -> None:
+            if job.is_ready and not path.solution_count and get_time() < budget.spare_end_time:
+                raise SolveStoppedError
+
+        if not await job.wait_for_end(budget.get_seconds_until(budget.head_start_end_time)):
+            await self._solve_required(observe_progress=stop_for_plan)
+
+    async def _solve_required(
+        self, *, is_calibration: bool = False, observe_progress: ProgressObserver | None = None
+    ) -> None:
+        """Stop at the first solution if another solve follows and there is spare time; otherwise solve to the end.
+
+        It does not stop before the end of a calibration. A solve that continues starts the plan.
+        """
         case, budget, solve_index = self._case, self._budget, next(self._solve_indices)
-        start_seconds, self._has_required_solve = budget.get_elapsed_seconds(), True
+        start_seconds = budget.get_elapsed_seconds()
 
         async def observe_point(point: SolvePoint[Result_co]) -> bool:
+            self._has_required_solve = True
             self._last_solution_seconds = budget.get_elapsed_seconds() - start_seconds
             self._first_solution_seconds = self._first_solution_seconds or self._last_solution_seconds
-            is_end, is_followed = not point.number, bool(job) or point.has_deferred_screening
+            is_end, is_followed = not point.number, bool(self._active_job) or point.has_deferred_screening
             if not (is_end or point.precedes_run or case.screening):
                 return False  # The same solution is reported again at once.
-            may_stop = is_followed and not is_end and budget.has_spare_time()
+            is_calibrating = is_calibration and not self._calibration
+            ends_calibration = is_calibrating and _ends_calibration(case, point)
+            may_stop = is_followed and not is_end and ends_calibration == is_calibrating and budget.has_spare_time()
             may_stop &= not point.has_deferred_screening or budget.permits_unsecured_incumbent()
             is_candidate = may_stop or point.precedes_run or (is_end and is_followed)
-            if not (is_end or is_candidate or (job and job.needs_calibration)):
+            is_candidate |= bool(self._active_job) and not self._first_solution
+            if not (is_end or is_candidate):
+                return False
+            if not (budget.is_limited or is_end or may_stop) and self._first_solution:
                 return False
             candidate = await self._create_candidate(case, solve_index, point)
             self._first_solution = self._first_solution or candidate.solution.solved
-            if job and job.needs_calibration:
-                job.calibration = candidate.solution.solved
+            if ends_calibration:
+                self._calibration = candidate.solution.solved.master
             if not candidate.is_cut_short:
                 self._unplanned = candidate
             if is_end and not is_followed:
                 await candidate.verify_result()  # This overlaps the workers' storage of their parts.
             elif budget.is_limited and is_candidate:
                 may_stop &= await self._incumbent.add_candidate(candidate)
+            if starts_plan and self._active_job and not (may_stop or is_end):
+                await self._start_plan(is_within_solve=True)
+                may_stop = not self._active_job  # A feeder whose reduction has failed has lost its iterate.
             self._is_required_solve_stopped = may_stop
             return may_stop
 
+        starts_plan = budget.is_limited and bool(self._active_job) and self._plan_end_time is None
         try:
-            await self._executor.solve_case(case, observe_point, defers_screening=True)
+            await self._executor.solve_case(
+                case,
+                observe_point,
+                defers_screening=True,
+                permits_reduction=starts_plan,
+                observe_progress=observe_progress,
+            )
         except ConvergenceError as error:
+            self._has_required_solve = True
             if not case.screening:  # With early screenings, the runs would differ.
                 self._unplanned = error
+
+    async def _start_plan(self, *, is_within_solve: bool = False) -> None:
+        """Reduce the feeders and, if there is a deadline, solve the plan in the background. Do that only once."""
+        if not (job := self._active_job) or self._plan_end_time is not None:
+            return
+        end_time = self._budget.compute_plan_end_time()
+        if not is_within_solve:
+            self._executor.start_planning()
+        try:
+            await job.reduce_feeders(self._first_solution)
+        except Exception as error:
+            return self._drop_plan(error)
+        self._plan_end_time = end_time
+        if self._budget.is_limited:
+            job.start_plan()
 
     async def _try_plan(self, job: PlanJob) -> Candidate[Result_co] | None:
         """Return the verified result with the plan, or record why there is none."""
         try:
-            self._executor.start_planning()
-            end_time = self._budget.compute_plan_end_time()
-            await job.reduce_feeders()
-            applied = await (self._wait_for_plan(job, end_time) if self._budget.is_limited else job.solve_plan())
+            applied = await (self._wait_for_plan(job) if self._budget.is_limited else job.solve_plan())
             try:
                 return await self._apply_plan(applied)
             except _NoTimeError:
@@ -236,41 +327,52 @@ class _CaseWork(Generic[Result_co]):
                 if isinstance(error, VerificationError):
                     self._record_plan_error()
                 raise SolveError(f"with its terms, the binding interval failed: {error}") from error
-        except _NoTimeError:
-            pass
-        except SolveError as error:
-            self._plan_reason = str(error)
+        except _RequiredSolveError as wrapper:
+            required_error = wrapper.error
         except Exception as error:
-            if self._executor.is_interruption(error):
-                raise
+            self._drop_plan(error)
+            return None
+        raise required_error
+
+    def _drop_plan(self, error: Exception) -> None:
+        """Record ``error`` as the reason, or raise it if it must end this start of the case."""
+        if isinstance(error, SolveError):
+            self._plan_reason = self._plan_reason if isinstance(error, _NoTimeError) else str(error)
+        elif self._executor.is_interruption(error):
+            raise error
+        else:
             self._record_plan_error()
             self._plan_reason = repr(error)
-        return None
+        self._active_job = None
 
     def _record_plan_error(self) -> None:
         logger.exception(PLAN_ERROR_MESSAGE, extra={"grid": self._case.header.name})
         self._has_plan_error = True
 
-    async def _wait_for_plan(self, job: PlanJob, end_time: float) -> AppliedPlan:
+    async def _wait_for_plan(self, job: PlanJob) -> AppliedPlan:
         """Once the spare time has ended, the idle workers complete what the required solve has left."""
-        budget, planning = self._budget, job.start_plan()
+        budget, end_time = self._budget, self._plan_end_time
+        assert end_time is not None
 
         async def wait_until(time: float) -> bool:
-            await asyncio.wait([planning], timeout=budget.get_seconds_until(time))
-            return planning.done() and not planning.exception()
+            return await job.wait_for_end(budget.get_seconds_until(time))
 
-        if self._is_required_solve_stopped and not await wait_until(budget.spare_end_time):
+        self._executor.start_planning()
+        if self._is_required_solve_stopped and not (await wait_until(budget.spare_end_time) and job.is_ready):
             solving = asyncio.create_task(self._solve_beside_plan())
             try:
-                if not await wait_until(end_time):
+                if not (await wait_until(end_time) and job.is_ready):
                     await solving
             finally:
                 await _cancel_tasks(solving)
             self._executor.start_planning()
-        await wait_until(min(end_time, budget.cutoff_time - self._first_solution_seconds))
-        if not planning.done():
+        if not await wait_until(min(end_time, budget.cutoff_time - self._estimate_planned_seconds())):
             raise _NoTimeError(_LATE_SOLVE_REASON)
-        return planning.result()
+        return job.get_plan()
+
+    def _estimate_planned_seconds(self) -> float:
+        """Return the least time in which a solve with the plan's terms can be expected to have a solution."""
+        return self._first_solution_seconds * (_CONTINUATION_FRACTION if self._calibration else 1.0)
 
     async def _solve_beside_plan(self) -> None:
         try:
@@ -282,9 +384,10 @@ class _CaseWork(Generic[Result_co]):
         suspected: Candidate[Result_co] | None = None  # The last solution, of the terms before ``applied``.
         while True:
             case = await self._executor.compute(partial(self._planner.create_planned_case, applied))
+            case = replace(case, calibration=self._calibration)
             revise = partial(self._revise_terms, applied, case)
             try:
-                candidate = await self._solve_whole(case, revise)
+                candidate = await self._solve_with_terms(case, revise)
             except _NoTimeError:
                 raise
             except SolveError as error:
@@ -293,7 +396,7 @@ class _CaseWork(Generic[Result_co]):
             else:
                 revised = revise(candidate.solution.solved)
                 if revised and revised.suspected and not self._has_required_solve:
-                    await self._solve_required(self._plan_job)
+                    await self._solve_omitted_required()
                     revised = revise(candidate.solution.solved)
                 if not revised:
                     await candidate.verify_result()
@@ -303,6 +406,25 @@ class _CaseWork(Generic[Result_co]):
                     return suspected
                 suspected = candidate
             applied = revised
+
+    async def _solve_with_terms(self, case: Case, revise: Callable[[SolvedCase], object]) -> Candidate[Result_co]:
+        """If a direct solve fails or is stopped, the required one follows before anything else is tried."""
+        if self._budget.is_limited and not self._has_required_solve:
+            monitor = DirectSolveMonitor(self._budget, self._previous.first_solution_seconds)
+            try:
+                return await self._solve_whole(case, revise, monitor.check_progress)
+            except SolveStoppedError:
+                await self._solve_omitted_required()
+            except SolveError:
+                await self._solve_omitted_required()
+                raise
+        return await self._solve_whole(case, revise)
+
+    async def _solve_omitted_required(self) -> None:
+        try:
+            await self._solve_required()
+        except Exception as error:
+            raise _RequiredSolveError(error) from error
 
     def _revise_terms(self, applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveError) -> AppliedPlan | None:
         """The required solve usually refutes a suspicion, which saves a third solve."""
@@ -320,16 +442,21 @@ class _CaseWork(Generic[Result_co]):
         return self._unplanned
 
     async def _solve_whole(
-        self, case: Case, revise: Callable[[SolvedCase], object] = lambda _: None
+        self,
+        case: Case,
+        revise: Callable[[SolvedCase], object] = lambda _: None,
+        observe_progress: ProgressObserver | None = None,
     ) -> Candidate[Result_co]:
         """Return the end of the solve. A solution for which ``revise`` has other terms is not verified."""
         budget, solve_index = self._budget, next(self._solve_indices)
         # Any solution with a plan is a gain. Without one, only a solution beyond those of the required solve is.
-        expected_seconds = self._last_solution_seconds if case is self._case else self._first_solution_seconds
+        expected_seconds = self._last_solution_seconds if case is self._case else self._estimate_planned_seconds()
         if self._incumbent.has_candidate and budget.get_seconds_until(budget.cutoff_time) < expected_seconds:
             raise _NoTimeError(_LATE_SOLVE_REASON)
+        start_seconds, self._whole_solution_seconds = budget.get_elapsed_seconds(), 0.0
 
         async def observe_point(point: SolvePoint[Result_co]) -> bool:
+            self._whole_solution_seconds = self._whole_solution_seconds or budget.get_elapsed_seconds() - start_seconds
             if not point.number:
                 candidates.append(candidate := await self._create_candidate(case, solve_index, point))
                 if not revise(candidate.solution.solved):
@@ -341,7 +468,9 @@ class _CaseWork(Generic[Result_co]):
             return False
 
         candidates: list[Candidate[Result_co]] = []
-        await self._executor.solve_case(case, observe_point, defers_screening=False)
+        await self._executor.solve_case(case, observe_point, defers_screening=False, observe_progress=observe_progress)
+        if not candidates:
+            raise SolveStoppedError
         return candidates[0]
 
     async def _create_candidate(
@@ -371,6 +500,12 @@ class _CaseWork(Generic[Result_co]):
 
         forecast = replace(case.forecast, warnings=(*case.forecast.warnings, *warnings))
         return replace(case, forecast=forecast, initial_state=await self._executor.compute(encode_initial_state))
+
+
+def _ends_calibration(case: Case, point: SolvePoint[Result_co]) -> bool:
+    """The N-1 rows of a large network are worth finding beside the plan. Any other work would be repeated."""
+    is_large = len(case.forecast.transmission.buses.number) > DEFAULT_OPTIONS.security.exact_bus_limit
+    return not (point.number and case.screening and is_large)
 
 
 def _read_stop_point(case: Case) -> StopPoint | None:

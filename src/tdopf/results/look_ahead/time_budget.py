@@ -11,6 +11,8 @@ from math import inf
 _RETURN_CHECK_FRACTION = 0.1
 _UNSECURED_FRACTION = 0.1  # A whole solve that must find its N-1 limits can take eight times the required one's time.
 _SPARE_FRACTION = 0.25
+_HEAD_START_FRACTION = 0.1
+_DIRECT_SOLVE_FRACTION = 1 / 3  # A direct solve needs a preceding one that has taken at most this.
 _PLAN_FRACTION = 0.4  # Of the time that is left when a plan begins.
 _COMMIT_FRACTION = 0.05
 _COMMIT_SECONDS_RANGE = (0.5, 5.0)  # The incumbent is stored already, so only its manifest and its commit remain.
@@ -37,6 +39,11 @@ class TimeBudget:
         return self.start_time + _RETURN_CHECK_FRACTION * self.seconds
 
     @property
+    def head_start_end_time(self) -> float:
+        """Until then the required solve waits for a plan whose direct solve would replace it."""
+        return self.start_time + _HEAD_START_FRACTION * self.seconds
+
+    @property
     def spare_end_time(self) -> float:
         """Until then the case aims at its whole result. Afterwards it verifies and secures what it has first."""
         return self.start_time + _SPARE_FRACTION * self.seconds
@@ -49,6 +56,10 @@ class TimeBudget:
 
     def permits_plan(self) -> bool:
         return self.start_count < _MAX_START_COUNT
+
+    def permits_direct_solve(self, previous_seconds: float) -> bool:
+        """``previous_seconds`` is the time that the preceding case's solve took until its first solution."""
+        return self.is_limited and previous_seconds <= _DIRECT_SOLVE_FRACTION * self.seconds and self.has_spare_time()
 
     def get_elapsed_seconds(self) -> float:
         return asyncio.get_running_loop().time() - self.start_time if self.is_limited else 0.0

@@ -46,9 +46,9 @@ from tdopf.formats.codec import encode_value
 from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.model.arrays import FloatArray
 from tdopf.model.case_status import CaseKind
-from tdopf.model.forecast import OverrideTable
+from tdopf.model.forecast import OverrideTable, join_advisory_overrides
 from tdopf.results.case_executor import LatePlan, PlanComputation, PointObserver, SolvePoint, SolveStoppedError
-from tdopf.results.lifecycle import Case
+from tdopf.results.lifecycle import Case, ProgressObserver
 from tdopf.results.look_ahead.plan_job import PlanState
 from tdopf.results.look_ahead.reduction import ReducedFeeder
 from tdopf.solver.interface import (
@@ -112,6 +112,7 @@ class ClusterExecutor:
         self._loop = asyncio.get_running_loop()
         self._screening_pool = ClusterScreeningPool(services.membership, get_work_class())
         self._pools: list[ClusterFeederPool] = []  # Of the solves.
+        self._observed_solutions: list[ClusterSolution] | None = None  # Of the point at which a solve is waiting.
         self._kept_solve_ids: list[int] = []  # Of the solutions that may still be published.
         self.feeder_seconds = 0.0  # The part of the phase "solve" that was spent in rounds.
 
@@ -134,8 +135,16 @@ class ClusterExecutor:
         self._progress.start_phase(PLAN_PHASE)
 
     async def reduce_feeders(self, overrides: OverrideTable, bus_voltage_pu: FloatArray) -> list[ReducedFeeder]:
-        async with self._open_pool(overrides) as pool:
-            return await pool.reduce_feeders(bus_voltage_pu[:, None])
+        if self._observed_solutions is None:
+            async with self._open_pool(overrides) as pool:
+                return await pool.reduce_feeders(bus_voltage_pu[:, None])
+        # The waiting solve's attempt has these overrides, and runs one round at a time.
+        await asyncio.gather(*(solution.wait_for_workers() for solution in self._observed_solutions))
+        pool, restart_count = self._pools[-1], self._pools[-1].restart_count
+        reduced = await pool.reduce_feeders(bus_voltage_pu[:, None])
+        if pool.restart_count > restart_count:
+            raise FeederStateLostError("the feeders' iterates were lost during their reduction")
+        return reduced
 
     async def compute_plan(self, function: PlanComputation[T]) -> T:
         priority, is_running, is_waiting = self._services.priority, True, False
@@ -174,7 +183,14 @@ class ClusterExecutor:
         return await self._late_plans.take_warm_start(replaced)
 
     async def solve_case(
-        self, case: Case, observe_point: PointObserver[StoredResult], *, defers_screening: bool, is_cold: bool = False
+        self,
+        case: Case,
+        observe_point: PointObserver[StoredResult],
+        *,
+        defers_screening: bool,
+        is_cold: bool = False,
+        permits_reduction: bool = False,
+        observe_progress: ProgressObserver | None = None,
     ) -> None:
         case, progress = case.attach_screening_pool(self._screening_pool), self._progress
         earlier_id_count = len(self._kept_solve_ids)
@@ -190,21 +206,26 @@ class ClusterExecutor:
             number, precedes_run = (
                 (None, False) if isinstance(point, MasterResult) else (point.number, point.precedes_run)
             )
-            must_stop = await observe_point(
-                SolvePoint(number, precedes_run, point.has_deferred_screening, capture_solution)
-            )
+            self._observed_solutions = solutions
+            try:
+                must_stop = await observe_point(
+                    SolvePoint(number, precedes_run, point.has_deferred_screening, capture_solution)
+                )
+            finally:
+                self._observed_solutions = None
             await asyncio.gather(*(solution.wait_for_workers() for solution in solutions))
             if must_stop and not is_end:
                 raise SolveStoppedError
 
         progress.start_phase("route")
-        async with self._open_pool(case.forecast.feeders) as pool:
+        overrides = join_advisory_overrides(case.forecast) if permits_reduction else case.forecast.feeders
+        async with self._open_pool(overrides) as pool:
             self._pools.append(pool)
             progress.start_phase("solve")
             progress.iterations.clear()
             control = SolveControl(defers_screening, lambda point: pool.run_on_loop(report_point(point)))
             try:
-                master = await self._solve_master(case, pool, control, is_cold=is_cold)
+                master = await self._solve_master(case, pool, control, observe_progress, is_cold=is_cold)
             except SolveStoppedError:
                 return
             finally:
@@ -263,7 +284,13 @@ class ClusterExecutor:
         return Attempt(tag, self._model, overrides, membership, directory, settings, self._worker_errors)
 
     async def _solve_master(
-        self, case: Case, pool: ClusterFeederPool, control: SolveControl, *, is_cold: bool
+        self,
+        case: Case,
+        pool: ClusterFeederPool,
+        control: SolveControl,
+        observe_progress: ProgressObserver | None,
+        *,
+        is_cold: bool,
     ) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.
         is_warm = (
@@ -272,8 +299,8 @@ class ClusterExecutor:
         warm_start = self._warm_state.master if is_warm and not is_cold else None
         observe_iteration = partial(self._observe_iteration, pool)
         pool.attempts[0].scatter_setups()
-        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration, DEFAULT_OPTIONS, control)
-        return await run_computation(solve_master, lambda: pool.is_solver_waiting)
+        arguments = pool, warm_start, observe_iteration, DEFAULT_OPTIONS, control, observe_progress
+        return await run_computation(partial(case.solve_master, *arguments), lambda: pool.is_solver_waiting)
 
     def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
         """Record ``report`` on the solver thread, and pause for priority forecasts while the deadline allows it."""

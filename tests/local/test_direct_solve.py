@@ -1,0 +1,118 @@
+"""How often a case with a plan solves its binding interval, on the virtual clock of ``test_deadline.py``."""
+
+import json
+from dataclasses import replace
+from unittest import mock
+
+import pytest
+
+from tdopf.formats.result.files import INITIAL_STATE_FILE
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.results.look_ahead import policy
+from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tdopf.solver.master import termination
+from tests.local.test_deadline import LARGE_NETWORK_OPTIONS, STEPS, create_forecast, create_grids, describe_result
+from tests.support.virtual_case import FORECAST_DIGEST, solve_until_deadline
+
+DEADLINE_SECONDS = 1000
+ADVISORY_SCALES = (0.75, 0.8)
+
+
+@pytest.fixture(scope="module")
+def grids(tmp_path_factory):
+    return create_grids(tmp_path_factory.mktemp("grid"), seed=0)
+
+
+@pytest.fixture
+def solver(grids):
+    """Its last result has a plan, and the duration of its solve on the virtual clock."""
+    with LocalSolver(grids[0], 1) as solver:
+        forecast = create_forecast(solver, 0.7, ADVISORY_SCALES)
+        solver.solve_forecast(forecast)
+        solver.plan_state = solve_until_deadline(solver, forecast, DEADLINE_SECONDS).outcome.plan_state
+        yield solver
+
+
+def solve_next_forecast(solver, scale=0.71, deadline_seconds=DEADLINE_SECONDS, **options):
+    return solve_until_deadline(solver, create_forecast(solver, scale, ADVISORY_SCALES), deadline_seconds, **options)
+
+
+def assert_is_whole_result(solver, timed, scale=0.71):
+    expected = solve_until_deadline(solver, create_forecast(solver, scale, ADVISORY_SCALES))
+    assert describe_result(timed) == (False, False) and timed.summary["digest"] == expected.summary["digest"]
+
+
+@pytest.mark.parametrize(("scale", "solve_count"), [(0.71, 1), (0.8, 2)], ids=["similar loads", "load step"])
+def test_only_a_case_that_resembles_the_last_one_omits_the_required_solve(solver, scale, solve_count):
+    timed = solve_next_forecast(solver, scale)
+    assert timed.solve_count == solve_count
+    assert_is_whole_result(solver, timed, scale)
+
+
+def test_required_solve_comes_first_if_the_last_one_has_left_no_slack(solver):
+    seconds = solve_until_deadline(solver, create_forecast(solver, 0.71), 1).seconds
+    timed = solve_next_forecast(solver, deadline_seconds=seconds)
+    assert timed.seconds <= seconds and describe_result(timed) == (False, True)
+
+
+def test_plan_of_any_duration_costs_no_interval(solver):
+    outcomes = [
+        solve_next_forecast(solver, deadline_seconds=120, steps=replace(STEPS, plan_iteration=seconds))
+        for seconds in (0.1, 0.5, 1, 1.5, 2, 3, 1000)
+    ]
+    assert all(timed.seconds <= 120 for timed in outcomes) and describe_result(outcomes[-1]) == (False, True)
+    assert {timed.solve_count for timed in outcomes[:-1]} == {1, 2}
+    assert len({timed.summary["digest"] for timed in outcomes[:-1]}) == 1
+
+
+def test_stalled_direct_solve_leaves_time_for_the_required_one(solver):
+    def stall_solves_with_terms(solve_count, _):
+        is_stalled[0] = solve_count != 2
+
+    def assess_iterate(snapshot, progress, options):
+        status, progress = termination.assess_iterate(snapshot, progress, options)
+        return (mock.sentinel.unchanged if is_stalled[0] else status), progress
+
+    is_stalled = [False]
+    with mock.patch("tdopf.solver.master.loop.assess_iterate", assess_iterate):
+        timed = solve_next_forecast(solver, deadline_seconds=300, intercept_iteration=stall_solves_with_terms)
+    assert timed.seconds <= 300 and describe_result(timed) == (False, True)
+
+
+def test_failed_run_of_a_direct_solve_is_followed_by_the_required_solve(solver):
+    def fail_first_run(solve_count, report):
+        counts.append(solve_count)
+        if solve_count == 1 and report.iteration == 2 and len(counts) == 3:
+            raise ConvergenceError("did not converge")
+
+    counts = []
+    timed = solve_next_forecast(solver, intercept_iteration=fail_first_run)
+    assert (counts.count(1), timed.solve_count) == (4, 3)
+    assert_is_whole_result(solver, timed)
+
+
+def test_verdict_is_that_of_the_case_without_its_plan(solver):
+    def fail_solves(solve_count, _):
+        raise InfeasibleError(f"infeasible: solve {solve_count}")
+
+    with pytest.raises(InfeasibleError, match="solve 2"):
+        solve_next_forecast(solver, intercept_iteration=fail_solves)
+
+
+@pytest.mark.parametrize("is_secured", [False, True])
+def test_cold_case_converges_from_a_cold_start_once(grids, is_secured, monkeypatch):
+    monkeypatch.setattr(policy, "DEFAULT_OPTIONS", LARGE_NETWORK_OPTIONS)
+    grid = grids[is_secured]
+    with LocalSolver(grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        forecast = create_forecast(solver, 0.7, ADVISORY_SCALES)
+        timed = solve_until_deadline(solver, forecast, 2900)
+        assert timed.summary["digest"] == solve_until_deadline(solver, forecast).summary["digest"]
+    stages = [stage.split(":")[0] for stage in timed.summary["solve_path"]]
+    assert timed.solve_count == 2 and "plan_calibration" in stages and "cold" not in stages
+    assert not timed.summary["warm_started"] and verify_result(grid, forecast, timed.files).passed
+    state = timed.files[INITIAL_STATE_FILE]
+    replayed = solve_grid(
+        grid, forecast, initial_state=state, options=LARGE_NETWORK_OPTIONS, forecast_digest=FORECAST_DIGEST
+    )
+    assert json.loads(replayed["summary.json"])["digest"] == timed.summary["digest"]
