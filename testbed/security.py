@@ -27,7 +27,7 @@ class NetworkScreening:
         return OperatingPoint(network, replace(solution, shed_mva=None))
 
     def screen_outages(self, point, query, *, may_be_final):
-        self.screening_count += 1
+        self.screening_count += bool(len(query.outages))
         return OutageScreener(point).screen_outages(query)
 
 

@@ -52,6 +52,7 @@ def test_exact_rows_follow_reactive_limits_and_the_shares_of_the_slack(leaf_has_
             pairs,
             np.full(len(pairs.outage), is_exact),
             SecurityOptions(smallest_correction=0, correction_term_limit=10**6),
+            NetworkScreening(network, POLICY),
         )
         sums = list_row_values(moved.formulation, fitted)
         predicted = sums.compute_values(moved.state.x, moved.state.terminal_power[sums.part_terminal])

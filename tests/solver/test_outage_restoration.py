@@ -130,7 +130,7 @@ def measure_margins(network, outages, fraction):
         OperatingPoint(network, result.solution),
         ContingencyOptions(1e-9, reactive_tolerance_pu=1e-8, setpoint_tolerance_pu=1e-8),
     )
-    findings = screener.screen_outages(ScreeningQuery(np.array(outages), margin_fraction=fraction))
+    findings = screener.screen_outages(ScreeningQuery(margin_outages=np.array(outages), margin_fraction=fraction))
     return problem.evaluate_point(decode_warm_start(problem, result.warm_start)), findings, screener
 
 
@@ -150,7 +150,7 @@ def test_margin_row_predicts_the_margin_of_a_nearby_dispatch(values):
 
 def test_margins_do_not_depend_on_the_shards():
     _, findings, screener = measure_margins(create_network(VOLTAGE_COLLAPSE, radial_mw=135), range(8), 1.05)
-    query = ScreeningQuery(np.arange(8), margin_fraction=1.05)
-    parts = [screener.screen_outages(query.select_outages(query.outages[start::3])) for start in (2, 0, 1)]
+    query = ScreeningQuery(margin_outages=np.arange(8), margin_fraction=1.05)
+    parts = [screener.screen_outages(replace(query, margin_outages=np.arange(start, 8, 3))) for start in (2, 0, 1)]
     assert findings.margins.outage[findings.margins.margin < 0].tolist() == [0, 1, 2, 3]
     np.testing.assert_equal(astuple(merge_findings(query, parts)), astuple(findings))

@@ -13,8 +13,15 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 
-_SHARD_SIZE_MIN = 1_000_000  # Outages times buses: about 30 ms, which is what a process needs to prepare a point.
-_OUTAGES_PER_MARGIN = 300  # As many take the same time.
+_SHARD_SIZE_MIN = 250_000  # Outages times buses: about 10 ms, or a few sweeps of the lanes in a large network.
+_SHARD_SIZE_MAX = 20_000_000  # About a second.
+# A shard lasts at least as long as its slowest outage. So a process gets two only at this multiple of the minimum.
+_SECOND_SHARD_RATIO = 8
+_OUTAGES_PER_MARGIN, _OUTAGES_PER_GRADIENT = 300, 30  # As many take the same time.
+
+
+def _create_empty_indices() -> IntegerArray:
+    return np.zeros(0, np.int64)
 
 
 def _create_empty_pairs() -> IntegerArray:
@@ -23,7 +30,11 @@ def _create_empty_pairs() -> IntegerArray:
 
 @dataclass(frozen=True, slots=True)
 class ScreeningQuery:
-    outages: IntegerArray  # Distinct outage indices, of elements in service.
+    """It has three independent parts: the findings of ``outages``, margins, and gradients."""
+
+    outages: IntegerArray = field(
+        default_factory=_create_empty_indices
+    )  # Distinct outage indices, of elements in service.
     # Every pair with a larger excess is listed. An excess is negative inside the limit.
     listed_overload: float = 0.01  # Relative to the rating.
     listed_voltage_excess_pu: float = 0.01
@@ -35,20 +46,52 @@ class ScreeningQuery:
     # if the outage affects their island.
     watched_terminals: IntegerArray = field(default_factory=_create_empty_pairs)
     watched_buses: IntegerArray = field(default_factory=_create_empty_pairs)
-    # If positive, the findings have only the outages' margins against a collapse at this fraction of each outage.
-    margin_fraction: float = 0.0
+    # Distinct outage indices, whose margins against a collapse are measured at this fraction of each outage.
+    margin_outages: IntegerArray = field(default_factory=_create_empty_indices)
+    margin_fraction: float = 1.0
+    # [pair, (outage index, *monitor*)]: distinct pairs whose exact gradients are returned. A monitor is a terminal, or
+    # the count of terminals plus a bus index. A gradient has at most ``term_limit`` terms, above ``smallest_term``.
+    gradient_pairs: IntegerArray = field(default_factory=_create_empty_pairs)
+    smallest_term: float = 0.0
+    term_limit: int = 0
 
     def select_outages(self, outages: IntegerArray) -> Self:
-        """Return the query of one shard."""
+        """Return the query of the findings of ``outages``, without margins and gradients."""
         watched = self.watched_terminals, self.watched_buses
         terminals, buses = (pairs[np.isin(pairs[:, 0], outages)] for pairs in watched)
-        return replace(self, outages=outages, watched_terminals=terminals, watched_buses=buses)
+        query = replace(self, margin_outages=self.margin_outages[:0], gradient_pairs=self.gradient_pairs[:0])
+        return replace(query, outages=outages, watched_terminals=terminals, watched_buses=buses)
 
-    def list_shards(self, bus_count: int, max_shard_count: int) -> list[Self]:
-        """Return at least one shard. They are interleaved, because slow outages are often adjacent."""
-        size = len(self.outages) * bus_count * (_OUTAGES_PER_MARGIN if self.margin_fraction else 1)
-        count = min(max_shard_count, size // _SHARD_SIZE_MIN, len(self.outages)) or 1
-        return [self.select_outages(self.outages[start::count]) for start in range(count)]
+    def estimate_size(self, bus_count: int) -> int:
+        """Return the work, in units of one outage's findings at one bus."""
+        count = len(self.outages) + _OUTAGES_PER_MARGIN * len(self.margin_outages)
+        return bus_count * (count + _OUTAGES_PER_GRADIENT * len(np.unique(self.gradient_pairs[:, 0])))
+
+    def list_shards(self, bus_count: int, process_count: int) -> list[Self]:
+        """Return at least one shard. The slowest part comes first.
+
+        The shards of a part are interleaved, because slow outages are often adjacent.
+        """
+        if self.estimate_size(bus_count) < 2 * _SHARD_SIZE_MIN:
+            return [self]
+
+        def divide_outages(outages: IntegerArray, weight: int, shard_limit: int = process_count) -> list[IntegerArray]:
+            count = min(max(weight * len(outages) * bus_count // _SHARD_SIZE_MIN, 1), shard_limit, len(outages))
+            return [outages[start::count] for start in range(count)]
+
+        empty, pairs = self.select_outages(self.outages[:0]), self.gradient_pairs
+        margin_shards = divide_outages(self.margin_outages, _OUTAGES_PER_MARGIN)
+        gradient_shards = divide_outages(np.unique(pairs[:, 0]), _OUTAGES_PER_GRADIENT)
+        size = len(self.outages) * bus_count
+        shards_per_process = 2 if size >= 2 * process_count * _SECOND_SHARD_RATIO * _SHARD_SIZE_MIN else 1
+        outage_shards = divide_outages(
+            self.outages, 1, max(shards_per_process * process_count, size // _SHARD_SIZE_MAX)
+        )
+        return [
+            *(replace(empty, margin_outages=outages) for outages in margin_shards),
+            *(replace(empty, gradient_pairs=pairs[np.isin(pairs[:, 0], outages)]) for outages in gradient_shards),
+            *map(self.select_outages, outage_shards),
+        ]
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +178,26 @@ class MarginTermTable(_Table):
 
 
 @dataclass(frozen=True, slots=True)
+class GradientTable(_Table):
+    """Per unit, and sorted by monitor, then outage.
+
+    A pair has no row without a power flow, in another island, or where the smaller part of a split island survives.
+    """
+
+    monitor: IntegerArray
+    factor: ComplexArray  # As in ``MarginTable``.
+
+
+@dataclass(frozen=True, slots=True)
+class GradientTermTable(_Table):
+    """The largest other derivatives of those pairs, by the master's variables. Sorted likewise."""
+
+    monitor: IntegerArray
+    variable: IntegerArray
+    coefficient: ComplexArray
+
+
+@dataclass(frozen=True, slots=True)
 class ScreeningFindings:
     outages: OutageTable
     flows: FlowTable  # Of each branch, only the end with the higher loading.
@@ -144,6 +207,8 @@ class ScreeningFindings:
     watched_voltages: VoltageTable
     margins: MarginTable
     margin_terms: MarginTermTable
+    gradients: GradientTable
+    gradient_terms: GradientTermTable
 
 
 @dataclass(frozen=True, slots=True)
@@ -169,7 +234,9 @@ def create_empty_findings() -> ScreeningFindings:
         ShortageTable(indices, floats, floats, floats),
     )
     margins = MarginTable(indices, indices, floats, np.zeros((0, 2, 2))), MarginTermTable(indices, indices, floats)
-    return ScreeningFindings(outages, flows, voltages, shortages, flows, voltages, *margins)
+    gradients = GradientTable(indices, indices, np.zeros((0, 2, 2), complex))
+    terms = GradientTermTable(indices, indices, indices, np.zeros(0, complex))
+    return ScreeningFindings(outages, flows, voltages, shortages, flows, voltages, *margins, gradients, terms)
 
 
 def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) -> ScreeningFindings:
@@ -181,6 +248,8 @@ def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) ->
     flows, voltages = select_listed_rows(query, flows, voltages)
     margins = MarginTable.concatenate_rows([part.margins for part in parts])
     terms = MarginTermTable.concatenate_rows([part.margin_terms for part in parts])
+    gradients = GradientTable.concatenate_rows([part.gradients for part in parts])
+    gradient_terms = GradientTermTable.concatenate_rows([part.gradient_terms for part in parts])
     return ScreeningFindings(
         outages.select_rows(np.argsort(outages.outage)),
         _sort_flows(flows),
@@ -190,6 +259,8 @@ def merge_findings(query: ScreeningQuery, parts: Sequence[ScreeningFindings]) ->
         _sort_voltages(VoltageTable.concatenate_rows([part.watched_voltages for part in parts])),
         margins.select_rows(np.argsort(margins.outage)),
         terms.select_rows(np.argsort(terms.outage, kind="stable")),
+        gradients.select_rows(np.lexsort((gradients.outage, gradients.monitor))),
+        gradient_terms.select_rows(np.lexsort((gradient_terms.outage, gradient_terms.monitor))),
     )
 
 

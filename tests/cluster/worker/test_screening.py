@@ -5,6 +5,7 @@ from contextlib import closing
 from dataclasses import replace
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec import structs
 
@@ -34,6 +35,7 @@ def point():
 @pytest.fixture
 def query(point, monkeypatch):
     monkeypatch.setattr(screening, "_SHARD_SIZE_MIN", 1)
+    monkeypatch.setattr("tdopf.local.screening._PROCESS_SIZE_MIN", 1)
     return screening.ScreeningQuery(list_outage_indices(point.network), 0.0, 0.0, -0.5, -0.05, 2)
 
 
@@ -85,6 +87,22 @@ def test_shards_give_the_serial_result_and_constant_parts_are_sent_once(point, q
 
 
 def test_forked_processes_give_the_serial_result(point, query):
+    assert encode_value(LocalScreeningPool(2).screen_outages(point, query, True)) == screen_serially(point, query)
+
+
+@pytest.mark.parametrize("outage_count", [0, 9])
+def test_margins_and_gradients_are_divided_like_outages(point, query, outage_count):
+    outages = query.outages
+    pairs = np.column_stack(
+        [outages[:6].repeat(2), np.resize([14, 2 * len(point.network.branches.in_service) + 3], 12)]
+    )
+    query = replace(query.select_outages(outages[:outage_count]), gradient_pairs=pairs, term_limit=5)
+    query = replace(query, margin_outages=outages[:5], margin_fraction=1.05)
+    shards = query.list_shards(len(point.network.buses.number), 2)
+    assert [len(shard.margin_outages) for shard in shards[:3]] == [3, 2, 0] and len(shards[2].gradient_pairs) == 6
+    findings = PointScreener(point).screen_outages(query, False).findings
+    assert len(findings.gradients.outage) == 12 and len(findings.outages.outage) == outage_count
+    assert screen_points([point], query)[0] == [screen_serially(point, query)]
     assert encode_value(LocalScreeningPool(2).screen_outages(point, query, True)) == screen_serially(point, query)
 
 

@@ -6,6 +6,7 @@ elements delivered. So the operating point is the solution at 0, and a fraction 
 The solutions end either at the nose of a PV curve, or where a bus reaches a reactive limit at which it is unstable.
 """
 
+from collections.abc import Generator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -42,8 +43,10 @@ class CollapseSearch:
         self._solution = PowerFlowSolution(solver.initial_x, 0.0, self._controls.side, lost_pu.imag)
         self._previous_x, self._failed_controls = solver.initial_x, self._controls
 
-    def find_collapse(self, required_fraction: float, smallest_width: float) -> CollapsePoint | None:
-        """Return None if the margin is large, or if no fraction has a solution."""
+    def search_collapse(
+        self, required_fraction: float, smallest_width: float
+    ) -> Generator[None, None, CollapsePoint | None]:
+        """Yield between two power flows. Return None if the margin is large, or if no fraction has a solution."""
         if not self._advance_solution(upper := required_fraction):
             if point := self._find_unstable_limit(upper):
                 return point
@@ -51,6 +54,7 @@ class CollapseSearch:
             return None
         is_confirmed = False  # A failure from a more distant start shows little.
         for _ in range(_SOLVE_LIMIT):
+            yield None
             width = max(_RELATIVE_WIDTH * abs(required_fraction - self._fraction), smallest_width)
             if (is_narrow := upper - self._fraction <= width) and is_confirmed:
                 break

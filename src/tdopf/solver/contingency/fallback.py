@@ -1,5 +1,6 @@
 """States a case for Newton's method, which decides the cases that the lanes do not solve."""
 
+from collections.abc import Generator
 from dataclasses import replace
 
 import numpy as np
@@ -42,14 +43,16 @@ class FallbackSolver:
                 return solution
         return search_modes(solver, case, controls) if len(controls.buses) <= _SEARCHED_BUS_LIMIT else None
 
-    def find_collapse(self, island: Island, cases: Cases, index: int, required_fraction: float) -> CollapsePoint | None:
+    def search_collapse(
+        self, island: Island, cases: Cases, index: int, required_fraction: float
+    ) -> Generator[None, None, CollapsePoint | None]:
         case, solution, sources = self._build_case(island, cases, index), self._point.solution, self._builder.sources
         converter_mvar = () if solution.dc_line_power is None else solution.dc_line_power[:, 2:].T
         q_mvar = np.concatenate([solution.generator_q_mvar, *converter_mvar]) * self._find_running_sources(cases, index)
         q_pu = np.bincount(sources.bus, q_mvar, len(case.q_min)) / self._point.network.base_mva
         lost_pu = (self._solver.compute_balance(case, self._solver.initial_x) - 1j * q_pu) * case.is_energised
         smallest_width = _WIDTH_PER_TOLERANCE * self._solver.options.reactive_tolerance_pu
-        return CollapseSearch(self._solver, case, lost_pu).find_collapse(required_fraction, smallest_width)
+        return CollapseSearch(self._solver, case, lost_pu).search_collapse(required_fraction, smallest_width)
 
     def _find_running_sources(self, cases: Cases, index: int) -> BoolArray:
         is_running = self._builder.sources.in_service & (self._builder.source_island == cases.island[index])

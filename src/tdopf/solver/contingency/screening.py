@@ -1,7 +1,7 @@
 """Screens outages: each one's cases run in SIMD lanes, and Newton's method decides those that do not converge there."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from dataclasses import replace
 from functools import cached_property
 
@@ -12,9 +12,10 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.screening import (
+    GradientTable,
+    GradientTermTable,
     MarginTable,
     MarginTermTable,
-    OutageTable,
     ScreeningFindings,
     ScreeningQuery,
     ShortageTable,
@@ -28,7 +29,7 @@ from tdopf.solver.contingency.factors import OutageFactors
 from tdopf.solver.contingency.fallback import FallbackSolver
 from tdopf.solver.contingency.findings import FindingsCollector
 from tdopf.solver.contingency.gradients import (
-    Gradients,
+    VOLTAGE_PER_POWER,
     compute_gradients,
     compute_margin_gradients,
     list_gradient_terms,
@@ -40,6 +41,8 @@ from tdopf.solver.options import ContingencyOptions, choose_contingency_options
 from tdopf.solver.transmission.formulation import build_formulation
 
 _SMALLEST_TERM, _MARGIN_TERM_LIMIT = 1e-3, 100  # Of the gradient of each margin.
+
+_Steps = Generator[None, None, list[ScreeningFindings]]  # It yields after each step, and returns parts of the findings.
 
 
 class OutageScreener:
@@ -63,10 +66,17 @@ class OutageScreener:
         self, query: ScreeningQuery, consume_states: StateConsumer | None = None
     ) -> Iterator[ScreeningFindings | None]:
         """Yield None after each step, at which another screening may run, and then the findings."""
+        parts = [create_empty_findings()]
+        if len(query.margin_outages):
+            parts += yield from self._iterate_margins(query)
+        if len(query.gradient_pairs):
+            parts += yield from self._iterate_gradients(query)
+        if len(query.outages):
+            parts += yield from self._iterate_outages(query, consume_states)
+        yield merge_findings(query, parts)
+
+    def _iterate_outages(self, query: ScreeningQuery, consume_states: StateConsumer | None) -> _Steps:
         outages, cases = self._builder.list_cases(np.sort(query.outages))
-        if query.margin_fraction:
-            yield from self._iterate_margins(query, outages, cases)
-            return
         states = consume_states and StateAssembler(self._point, self._builder.graph, cases, consume_states)
         is_solved, slack_pu, parts = ~cases.is_energised, np.zeros(len(cases.outage)), []
         for label in np.unique(cases.island[~is_solved]).tolist():
@@ -89,15 +99,10 @@ class OutageScreener:
         outages = replace(outages, is_converged=~np.isin(outages.outage, unsolved))
         if np.isin(cases.outage[is_solved & cases.is_energised], unsolved).any():
             # The findings in their other islands do not count, and must not displace other outages' candidates.
-            for findings in self.iterate_screening(query.select_outages(outages.outage[outages.is_converged])):
-                yield findings and replace(findings, outages=outages)
-        else:
-            parts.append(
-                replace(
-                    create_empty_findings(), outages=outages, shortages=self._list_shortages(cases, slack_pu, is_solved)
-                )
-            )
-            yield merge_findings(query, parts)
+            parts = yield from self._iterate_outages(query.select_outages(outages.outage[outages.is_converged]), None)
+            return [*parts[:-1], replace(parts[-1], outages=outages)]
+        shortages = self._list_shortages(cases, slack_pu, is_solved)
+        return [*parts, replace(create_empty_findings(), outages=outages, shortages=shortages)]
 
     def compute_factors(self, terminal_pairs: IntegerArray, bus_pairs: IntegerArray) -> tuple[ComplexArray, FloatArray]:
         """Return [pair, end, (P, Q)] for the pairs (outage index, terminal) and (outage index, bus index), per unit.
@@ -122,39 +127,38 @@ class OutageScreener:
             voltage_factors[rows] = factors.compute_voltage_factors(case[bus_outage[rows]], bus[rows])
         return flow_factors.reshape(-1, 2, 2), voltage_factors.reshape(-1, 2, 2)
 
-    def compute_gradients(
-        self, terminal_pairs: IntegerArray, bus_pairs: IntegerArray
-    ) -> Iterator[tuple[IntegerArray, Gradients]]:
-        """Solve the pairs' outages, and yield exact gradients with the pairs' indices, those of the terminals first.
-
-        It omits the pairs without a power flow, and those for which ``compute_factors`` returns 0.
-        """
-        if not (len(terminal_pairs) or len(bus_pairs)):
-            return
-        pairs, phasors = np.vstack([terminal_pairs, bus_pairs]), dict[int, ComplexArray]()
-        is_flow, outages = np.arange(len(pairs)) < len(terminal_pairs), np.unique(pairs[:, 0])
-        self.screen_outages(
+    def _iterate_gradients(self, query: ScreeningQuery) -> _Steps:
+        (outage, monitor), terminal_count, parts = query.gradient_pairs.T, len(self._model.terminal_bus), []
+        outages, phasors, is_flow = np.unique(outage), dict[int, ComplexArray](), monitor < terminal_count
+        yield from self._iterate_outages(
             ScreeningQuery(outages, np.inf, np.inf),
             lambda states: phasors.update(zip(states.outage.tolist(), states.voltage_pu.copy(), strict=True)),
         )
-        label = self._builder.graph.island[np.append(self._model.terminal_bus[terminal_pairs[:, 1]], bus_pairs[:, 1])]
-        cases = self._builder.list_cases(outages)[1]
+        graph, cases = self._builder.graph, self._builder.list_cases(outages)[1]
+        label = np.append(graph.island[self._model.terminal_bus], graph.island)[monitor]
         for case in np.flatnonzero(~cases.is_inverted & np.isin(cases.outage, list(phasors))).tolist():
-            is_own = (pairs[:, 0] == cases.outage[case]) & (label == cases.island[case])
-            if is_own.any():
-                island, phasor = self._get_island(int(cases.island[case])), phasors[int(cases.outage[case])]
-                monitors = pairs[is_own & is_flow, 1], pairs[is_own & ~is_flow, 1]
-                yield np.flatnonzero(is_own), compute_gradients(self._builder, island, cases, case, phasor, *monitors)
+            is_own = (outage == cases.outage[case]) & (label == cases.island[case])
+            if not is_own.any():
+                continue
+            island, phasor = self._get_island(int(cases.island[case])), phasors[int(cases.outage[case])]
+            terminals, buses = monitor[is_own & is_flow], monitor[is_own & ~is_flow] - terminal_count
+            gradients = compute_gradients(self._builder, island, cases, case, phasor, terminals, buses)
+            monitors = np.append(terminals, terminal_count + buses)
+            threshold = np.where(monitors < terminal_count, 1.0, VOLTAGE_PER_POWER) * query.smallest_term
+            pair, variable, coefficient = list_gradient_terms(self._model, gradients, threshold, query.term_limit)
+            table = GradientTable(outage[is_own], monitors, gradients.by_lost_branch)
+            term_table = GradientTermTable(table.outage[pair], monitors[pair], variable, coefficient)
+            parts.append(replace(create_empty_findings(), gradients=table, gradient_terms=term_table))
+            yield None
+        return parts
 
-    def _iterate_margins(
-        self, query: ScreeningQuery, outages: OutageTable, cases: Cases
-    ) -> Iterator[ScreeningFindings | None]:
+    def _iterate_margins(self, query: ScreeningQuery) -> _Steps:
         """An outage's margin is that of the island that it is in, unless only the smaller part of that survives."""
-        network, parts = self._point.network, [replace(create_empty_findings(), outages=outages)]
+        network, cases, parts = self._point.network, self._builder.list_cases(np.sort(query.margin_outages))[1], []
         bus = np.append(network.branches.from_index, network.generators.bus_index)[cases.outage]
         for case in np.flatnonzero(~cases.is_inverted & (cases.island == self._builder.graph.island[bus])).tolist():
             island, fraction = self._get_island(int(cases.island[case])), query.margin_fraction
-            point = self._fallback.find_collapse(island, cases, case, fraction)
+            point = yield from self._fallback.search_collapse(island, cases, case, fraction)
             if found := point and compute_margin_gradients(self._builder, island, cases, case, point, fraction):
                 (margin_bus, margin_pu, gradients), outage = found, cases.outage[case : case + 1]
                 terms = list_gradient_terms(self._model, gradients, np.array([_SMALLEST_TERM]), _MARGIN_TERM_LIMIT)
@@ -164,7 +168,7 @@ class OutageScreener:
                 margin_terms = MarginTermTable(outage[terms[0]], terms[1], terms[2].real)
                 parts.append(replace(create_empty_findings(), margins=margins, margin_terms=margin_terms))
             yield None
-        yield merge_findings(query, parts)
+        return parts
 
     def _get_island(self, label: int) -> Island:
         if label not in self._islands:
@@ -205,8 +209,6 @@ def load_screening_kernels() -> None:
     flat, idle = np.ones(len(network.buses.number)), np.zeros(len(network.generators.bus_index))
     point = OperatingPoint(network, TransmissionSolution(flat, 0 * flat, 0 * flat, idle, idle, idle[:0], idle[:0]))
     screener, pairs = OutageScreener(point), np.zeros((1, 2), np.int64)
-    screener.screen_outages(ScreeningQuery(pairs[:, 0]), lambda _: None)
+    screener.screen_outages(ScreeningQuery(pairs[:, 0], gradient_pairs=pairs), lambda _: None)
     screener.compute_factors(pairs, pairs)
-    for indices, gradients in screener.compute_gradients(pairs, pairs):
-        list_gradient_terms(screener._model, gradients, np.ones(len(indices)), _MARGIN_TERM_LIMIT)
     screener._fallback.solve_case(screener._get_island(0), screener._builder.list_cases(pairs[0, :1])[1], 0)

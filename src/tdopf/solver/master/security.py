@@ -269,7 +269,7 @@ class SecurityPasses:
             return security.rows if security else NO_ROWS
         pairs = select_row_pairs(screening.pairs, len(iterate.problem.formulation.terminal_bus), self._options)
         # An exact gradient holds only until a generator reaches a reactive limit, so it predicts the next case worse.
-        return fit_rows(iterate.point, screening.point, pairs, np.zeros_like(pairs.is_exact), self._options)
+        return fit_rows(iterate.point, screening.point, pairs, np.zeros_like(pairs.is_exact), self._options, self._task)
 
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, *, is_converged: bool) -> bool:
         options, assessment = self._options, screening.assessment
@@ -365,7 +365,7 @@ class SecurityPasses:
         damping = self._choose_damping(iterate)
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
         is_exact = self._choose_exact_pairs(iterate, pairs) & (not descent or descent.has_exact_rows(options))
-        rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options)
+        rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options, self._task)
         if damping or (self._carried.is_trusted and not has_only_exact_rows(iterate)):
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         elif descent and descent.curvature:

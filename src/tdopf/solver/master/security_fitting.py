@@ -8,7 +8,9 @@ from scipy.sparse.linalg import norm
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.contingency import OperatingPoint
-from tdopf.solver.contingency.gradients import VOLTAGE_PER_POWER, list_gradient_terms
+from tdopf.model.screening import ScreeningQuery, create_empty_findings
+from tdopf.model.security_task import SecurityTask
+from tdopf.solver.contingency.gradients import VOLTAGE_PER_POWER
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.master.security_pairs import Pairs, RowState, compute_limit_slopes, split_pairs
 from tdopf.solver.options import SecurityOptions
@@ -20,7 +22,7 @@ from tdopf.solver.transmission.constraints.outages import (
 )
 from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.iterate import MasterIterate
-from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, decode_voltage_monitors
+from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, compute_pair_keys, decode_voltage_monitors
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
 _CUT_TOLERANCE = 2e-4  # A cut that is farther above its pair's value would hide better points.
@@ -28,7 +30,12 @@ _SMALLEST_VIOLATION_PU, _SMALLEST_SLACK_PU, _COVERED_RATIO = 1e-4, 1e-3, 1.2
 
 
 def fit_rows(
-    master: MasterPoint, point: OperatingPoint, pairs: Pairs, is_exact: BoolArray, options: SecurityOptions
+    master: MasterPoint,
+    point: OperatingPoint,
+    pairs: Pairs,
+    is_exact: BoolArray,
+    options: SecurityOptions,
+    task: SecurityTask,
 ) -> OutageRows:
     """Return a row for each of ``pairs``, which are of ``master``. ``point`` is the same state."""
     state, model, count = master.state, master.formulation, len(pairs.outage)
@@ -36,25 +43,31 @@ def fit_rows(
     is_flow, factor = pairs.monitor < terminal_count, np.empty((count, 2, 2), complex)
     factor[is_flow], factor[~is_flow] = screener.compute_factors(*split_pairs(terminal_count, pairs))
 
-    exact = np.append(*(np.flatnonzero(is_exact & kind) for kind in (is_flow, ~is_flow)))
-    term_limit, is_exact = options.correction_term_limit // (len(exact) or 1), np.zeros(count, np.bool_)
-    # With an omitted term, the descents of a small network stall under a proximal term. Each term causes fill-in.
-    smallest_term = options.smallest_correction * min(len(model.load) / max(options.exact_bus_limit, 1), 1.0) ** 2
-    entries = [(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0, complex))]
-    for indices, gradients in screener.compute_gradients(*split_pairs(terminal_count, pairs.select_pairs(exact))):
-        factor[exact[indices]], is_exact[exact[indices]] = gradients.by_lost_branch, True
-        scale = np.where(is_flow[exact[indices]], 1.0, VOLTAGE_PER_POWER) * smallest_term
-        pair, variable, value = list_gradient_terms(model, gradients, scale, term_limit)
-        entries.append((exact[indices[pair]], variable, value))
-    row, variable, value = map(np.concatenate, zip(*entries, strict=True))
-    sign = np.where(is_flow, 1.0, decode_voltage_monitors(terminal_count, pairs.monitor)[1])
-    shape = count, 2 * len(model.load) + 3 * len(model.generator_bus)
-    correction = sparse.csr_array((sign[row] * value, (row, variable)), shape)
+    bus, sign = decode_voltage_monitors(terminal_count, pairs.monitor)
+    sign, monitor = np.where(is_flow, 1.0, sign), np.where(is_flow, pairs.monitor, terminal_count + bus)
+    exact, keys = np.flatnonzero(is_exact), compute_pair_keys(pairs.outage, monitor)
+    query = ScreeningQuery(
+        gradient_pairs=np.unique(np.column_stack([pairs.outage, monitor])[exact], axis=0),
+        # With an omitted term, the descents of a small network stall under a proximal term. Each term causes fill-in.
+        smallest_term=options.smallest_correction * min(len(model.load) / max(options.exact_bus_limit, 1), 1.0) ** 2,
+        term_limit=options.correction_term_limit // (len(exact) or 1),
+    )
+    findings = task.screen_outages(point, query, may_be_final=False) if len(exact) else create_empty_findings()
+    gradients, terms = findings.gradients, findings.gradient_terms
+    found_keys = compute_pair_keys(gradients.outage, gradients.monitor)
+    is_exact = is_exact & np.isin(keys, found_keys)
+    found = np.where(is_exact, np.searchsorted(found_keys, keys), len(found_keys))  # The last row has no terms.
+    factor[is_exact] = gradients.factor[found[is_exact]]
+    indices = np.searchsorted(found_keys, compute_pair_keys(terms.outage, terms.monitor)), terms.variable
+    shape = len(found_keys) + 1, 2 * len(model.load) + 3 * len(model.generator_bus)
+    correction = sparse.csr_array((terms.coefficient, indices), shape)[found]
+    correction.data *= sign.repeat(np.diff(correction.indptr))
     correction.eliminate_zeros()
 
     slope = compute_limit_slopes(point.network, pairs)
     limit = pairs.limit - slope * state.x[list_monitored_voltages(model, pairs.monitor)]
-    factor, offset, slot = sign[:, None, None] * factor, np.zeros(count, complex), np.zeros(count, np.int64)
+    factor *= sign[:, None, None]
+    offset, slot = np.zeros(count, complex), np.zeros(count, np.int64)
     rows = OutageRows(pairs.outage, pairs.monitor, factor, offset, limit, slope, slot, is_exact, correction)
     sums = list_row_values(model, rows)
     return replace(rows, offset=pairs.value - sums.compute_values(state.x, state.terminal_power[sums.part_terminal]))

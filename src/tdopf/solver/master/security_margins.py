@@ -12,7 +12,7 @@ from scipy import sparse
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
-from tdopf.model.screening import ScreeningFindings, ScreeningQuery, create_empty_findings
+from tdopf.model.screening import ScreeningFindings, ScreeningQuery, merge_findings
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.master.security_pairs import BINDING_SHARE, PRICED_SHARE
 from tdopf.solver.options import RestorationOptions
@@ -68,16 +68,24 @@ def describe_margins(point: MasterPoint) -> MarginState:
     )
 
 
+def add_binding_margins(query: ScreeningQuery, master: MasterPoint, options: RestorationOptions) -> ScreeningQuery:
+    """``advance_restoration`` usually needs these margins. Within the screening, they run beside its power flows."""
+    state = describe_margins(master)
+    outages = np.unique(state.rows.outage[state.is_binding])
+    return replace(query, margin_outages=outages, margin_fraction=options.required_fraction)
+
+
 def advance_restoration(
     previous: Restoration,
     master: MasterPoint,
     point: OperatingPoint,
-    unsolved: IntegerArray,
+    screening: tuple[ScreeningQuery, ScreeningFindings],
     task: SecurityTask,
     options: RestorationOptions,
 ) -> RestorationStep:
-    """``unsolved`` are the outages without a power flow at ``point``, which is the state of ``master``."""
-    state = describe_margins(master)
+    """``screening`` is of ``point``, the state of ``master``. Its margins are not measured again."""
+    state, (query, findings) = describe_margins(master), screening
+    unsolved = findings.outages.outage[~findings.outages.is_converged]
     restoration = abandon_outages(previous, state, unsolved, options)
     outages = select_measured_outages(state, np.setdiff1d(unsolved, restoration.abandoned), options.outage_limit)
     # No published cost has a shortfall, so it must not be in the prices. An outage that then collapses keeps its rows.
@@ -88,8 +96,12 @@ def advance_restoration(
     )
     without_rows = np.append(restoration.abandoned, waived)
     outages = np.setdiff1d(outages, without_rows)
-    query = ScreeningQuery(outages, margin_fraction=options.required_fraction)
-    findings = task.screen_outages(point, query, may_be_final=False) if len(outages) else create_empty_findings()
+    if len(missing := np.setdiff1d(outages, query.margin_outages)):
+        further = ScreeningQuery(margin_outages=missing, margin_fraction=options.required_fraction)
+        findings = merge_findings(query, [findings, task.screen_outages(point, further, may_be_final=False)])
+    margins = findings.margins.select_rows(np.isin(findings.margins.outage, outages))
+    terms = findings.margin_terms.select_rows(np.isin(findings.margin_terms.outage, outages))
+    findings = replace(findings, margins=margins, margin_terms=terms)
     fitted, old = fit_margin_rows(master, findings, options.required_margin_pu), state.rows
     is_replaced = np.isin(compute_pair_keys(old.outage, old.monitor), compute_pair_keys(fitted.outage, fitted.monitor))
     margin = findings.margins.margin

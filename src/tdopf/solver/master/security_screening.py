@@ -10,7 +10,7 @@ from tdopf.model.screening import ScreeningQuery
 from tdopf.model.security import SecurityPolicy, SecurityRows
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.master.security_margins import Restoration, advance_restoration, describe_margins
+from tdopf.solver.master.security_margins import Restoration, add_binding_margins, advance_restoration, describe_margins
 from tdopf.solver.master.security_pairs import (
     BINDING_SHARE,
     Assessment,
@@ -61,6 +61,9 @@ def screen_iterate(
         watched_terminals=np.unique(terminal_pairs, axis=0),
         watched_buses=np.unique(bus_pairs, axis=0),
     )
+    restoration_options = options.get_restoration(iterate.problem.bus_count)
+    if restoration:
+        query = add_binding_margins(query, iterate.point, restoration_options)
     findings = task.screen_outages(point, query, may_be_final=may_be_final)
     pairs = collect_pairs(point.network, findings, state)
     assessment = assess_pairs(
@@ -69,9 +72,7 @@ def screen_iterate(
     unsolved = findings.outages.outage[~findings.outages.is_converged]
     if not restoration:
         return ScreenedIterate(point, state, pairs, assessment, len(unsolved))
-    step = advance_restoration(
-        restoration, iterate.point, point, unsolved, task, options.get_restoration(iterate.problem.bus_count)
-    )
+    step = advance_restoration(restoration, iterate.point, point, (query, findings), task, restoration_options)
     assessment = assessment._replace(
         gap=np.inf if step.is_unfinished else assessment.gap + step.gap,
         largest_error_pu=max(assessment.largest_error_pu, step.largest_error_pu),

@@ -13,6 +13,7 @@ from tdopf.model.screening import ScreeningFindings, ScreeningQuery, create_empt
 from tdopf.model.security_task import SecurityTask
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import Generators, TransmissionNetwork
+from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.joined_network import append_generators, join_networks
 
@@ -54,6 +55,8 @@ class HorizonScreening:
 
         Only some intervals are screened for every outage. The others get those that have a row or a finding anywhere.
         """
+        if len(query.gradient_pairs):  # They are by the joined network's variables. Such a query has no other part.
+            return OutageScreener(point).screen_outages(query)
         watched = np.append(query.watched_terminals[:, 0], query.watched_buses[:, 0])
         relevant, parts = self._split_outages(watched)[1], []
         for interval in np.argsort(~self._is_complete, kind="stable").tolist():

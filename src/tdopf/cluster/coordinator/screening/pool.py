@@ -24,8 +24,6 @@ from tdopf.model.screening import ScreeningQuery
 from tdopf.results.screening import Screening, merge_screenings
 
 _CALL_TIMEOUT_SECONDS = 60.0
-_SHARD_SIZE_MAX = 20_000_000  # Outages times buses; about a second.
-_SHARDS_PER_WORKER = 2
 # Each worker factors the operating point. A batch needs throughput, so few workers share each of its studies.
 _MAX_WORKER_COUNT = 64
 _MAX_BATCH_WORKER_COUNT = 4
@@ -51,9 +49,8 @@ class ClusterScreeningPool:
         """Block a thread other than the event loop's. Raise ``CancelledError`` once the pool is closed."""
         parts, bus_count = encode_point(point), len(point.network.buses.number)
         worker_count = min(len(self._membership.reachable_workers), self._get_worker_limit())
-        shard_count = max(_SHARDS_PER_WORKER * worker_count, len(query.outages) * bus_count // _SHARD_SIZE_MAX)
         digests = tuple(map(compute_part_digest, parts))
-        shards = query.list_shards(bus_count, shard_count)
+        shards = query.list_shards(bus_count, max(worker_count, 1))
         requests = [ScreeningRequest(digests, [], shard, is_checked, self._work_class) for shard in shards]
         future = asyncio.run_coroutine_threadsafe(self._dispatch_requests(requests, parts), self._loop)
         # Waking up also uses the CPU time by which ``run_computation`` recognizes a live thread.
