@@ -13,7 +13,6 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [clock-jump-of-a-peer-sets-stale](bugs/clock-jump-of-a-peer-sets-stale.md),
 [collapsing-outage-gets-no-redispatch](bugs/collapsing-outage-gets-no-redispatch.md),
 [contributed-advisory-row-costs-interval](bugs/contributed-advisory-row-costs-interval.md),
-[contribution-de-energises-island](bugs/contribution-de-energises-island.md),
 [cut-short-replay-differs](bugs/cut-short-replay-differs.md),
 [feeder-warnings-reviewed](bugs/feeder-warnings-reviewed.md),
 [late-writes](bugs/late-writes.md),
@@ -364,6 +363,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [`shunt.*,true` left a shunt out of service](bugs/class-row-leaves-shunt-open.md)
 - [A paused engine made a reimport refuse forecasts](bugs/paused-engine-refuses-model.md)
 - [`tdopf verify` accepted an edited `load_scale`](bugs/verify-ignores-load-scale.md)
+- [A grid's first interval excluded a tap's true position](bugs/first-interval-excludes-true-position.md)
 
 ## Bugs found in 7f6e97a7
 

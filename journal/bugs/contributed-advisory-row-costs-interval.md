@@ -8,6 +8,11 @@
 Two independent tests then found that it ignored the region's own correct loads: beside a large curtailable PV system, which lost an interval, and where `[shortage]` serves a part,
 which shed 22 MW instead of 15. It also still believed a load at 180% of a rating, and any with emergency limits.
 
-**Open.** The check must apply only to contributed rows, and must ask whether any dispatch of the DERs carries the load.
+**Fix, for hard limits.** The leader solves a contributed feeder alone with its largest advisory loads, with free DERs, devices and bus voltage. Where that is infeasible and the region's rows are not, the plan takes the region's.
+That is what the interval will have, because such rows are then excluded. Excluding the whole contribution now was rejected: a true forecast of an overload would cost the operator its correct binding rows until then.
 
-**Tests.** `test_plan_ignores_any_load_beyond_the_limits_of_its_feeder` is an expected failure, and `test_plan_prepares_for_a_large_load_beside_a_curtailable_pv_system` guards against that attempt.
+**Cost.** One standalone solve for each contributed feeder whose load rises by over a quarter, and two for each ignored interval.
+
+**Open.** With emergency limits or `[shortage]` any load is published, so none can be called mistaken. Nor can one that the feeder carries.
+
+**Tests.** `tests/service/test_contributed_advisory_loads.py`. `test_plan_ignores_any_load_beyond_the_limits_of_its_feeder` remains an expected failure; its loads are in the region's own table.

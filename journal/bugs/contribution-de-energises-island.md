@@ -15,5 +15,7 @@ is that of the region's table.
 
 **Test.** `test_island_is_de_energised_only_if_it_cannot_balance_without_contributions`.
 
-**Open.** All changed feeders of the island are excluded. A second independent test showed that an island which needs a neighbour's correct rows is then de-energised, where b9ffad89 serves it (the test's case `needed neighbour`).
-Letting the verdict name the cause failed, because it names none of those feeders. The likely reason is that `[shortage]` has already de-energised the mistaken one, so those feeders are the next candidates to blame.
+**Its regression.** All changed feeders of the island were excluded, so an island that needs a neighbour's correct rows was de-energised, where b9ffad89 serves it (the test's case `needed neighbour`).
+Letting the verdict name the cause failed: `[shortage]` has already de-energised the mistaken feeder, so the verdict names none. Now each changed feeder is solved alone, and those that fail only with their rows are excluded first.
+
+**Limit.** A mistaken load that its feeder can carry is no evidence against that feeder, so its neighbours' rows are excluded with it, as in b9ffad89.

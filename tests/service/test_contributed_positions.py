@@ -83,7 +83,6 @@ def test_wider_limit_does_not_move_a_bus_voltage_out_of_reach(run_intervals):
     run_intervals("max_voltage_change_pu = 0.005\n", [table.format(1.01).encode()] * 6, rows, load_model=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first interval checks the ends of the bus's range too")
 def test_true_position_is_merged_in_a_first_interval(client, tmp_path):
     generate_grid(tmp_path, bus_count=30, feeder_count=6, node_range=(100, 300), forecast_count=1, process_count=1)
     with (tmp_path / "grid.toml").open("a") as file:

@@ -108,14 +108,7 @@ def test_outages_that_island_a_feeder_shed_its_load(cluster, client, grid):
     [
         (28.5, "f1,load.*,0.001", 0),
         (40, "f1,load.*,0.001", 29),
-        pytest.param(
-            29.5,
-            "f1,limits,,1.08,1.1\nf2,load.*,1.5",
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="all changed feeders of an island are excluded"
-            ),
-        ),
+        (29.5, "f1,limits,,1.08,1.1\nf2,load.*,1.5", 0),
     ],
     ids=["load", "unbalanced", "needed neighbour"],
 )

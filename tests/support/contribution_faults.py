@@ -14,7 +14,7 @@ _ENDLESS_BUDGET_SECONDS = 20.0  # The case's own deadline is longer, so that the
 
 
 def install_stalling_feeder(switch_directory):
-    solve_master, list_changed_feeders, harmless = Case.solve_master, exclusion._list_changed_feeders, []
+    solve_master, list_changed_feeders, harmless = Case.solve_master, exclusion.list_changed_feeders, []
 
     def solve_with_stall(case, pool, warm_start, observe_iteration, *arguments):
         def report_iteration(barrier, residual):
@@ -43,5 +43,5 @@ def install_stalling_feeder(switch_directory):
         budget = TimeBudget(asyncio.get_running_loop().time(), seconds)
         return exclusion.wait_for_obstruction(inputs, case, previous, budget, evidence)
 
-    Case.solve_master, exclusion._list_changed_feeders = solve_with_stall, record_changed_feeders
+    Case.solve_master, exclusion.list_changed_feeders = solve_with_stall, record_changed_feeders
     runner.wait_for_obstruction = wait_without_spare_time

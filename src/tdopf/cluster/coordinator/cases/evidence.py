@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from math import inf
+from math import inf, nan
 from typing import NamedTuple
 
 import numpy as np
@@ -55,6 +55,7 @@ class FeederEvidence:
         self._stall_count = 0  # The iterations since that barrier.
         self._failing_indices: list[int | None] = []  # Of each iteration: the feeder with the largest residual.
         self._rejected_names: frozenset[str] = frozenset()  # By the release check of the last solution.
+        self._bus_voltages_pu: dict[str, float] = {}  # By feeder, in the first solution.
         self.has_solution = False
 
     def record_iteration(self, report: IterationReport) -> None:
@@ -65,7 +66,14 @@ class FeederEvidence:
 
     def record_solution(self, results: Sequence[FeederResult]) -> None:
         self._rejected_names = frozenset(result.check.feeder for result in results if result.check.violations)
-        self.has_solution |= not self._rejected_names
+        if not (self.has_solution or self._rejected_names):
+            checks = [result.check for result in results]
+            self._bus_voltages_pu = {each.feeder: each.totals.bus_voltage_pu for each in checks if each.totals}
+            self.has_solution = True
+
+    def get_bus_voltage(self, feeder_name: str) -> float:
+        """Return that of the first solution, in pu; NaN without one."""
+        return self._bus_voltages_pu.get(feeder_name, nan)
 
     @property
     def iteration_count(self) -> int:

@@ -29,11 +29,11 @@ from tdopf.results.look_ahead.time_budget import TimeBudget
 logger = logging.getLogger(__name__)
 
 _MAX_SELECTIVE_EXCLUSIONS = 2
-_POLL_SECONDS = 0.05
+POLL_SECONDS = 0.05
 # The bounds of the time that an attempt leaves for one without contributions, as fractions of its budget.
 _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 0.25, 0.5
 _RESERVE_FACTOR = 2.0  # Of the estimated duration of that attempt.
-_RETRY_MARGIN = 1.5  # Unless this multiple of that estimate remains, the present attempt has the better chance.
+RETRY_MARGIN = 1.5  # Unless this multiple of that estimate remains, the present attempt has the better chance.
 _SUSPECT_SHARE = 0.5  # With the largest residual in this part of the iterations, changed feeders get the upper bound.
 _COLD_ITERATION_COUNT = 50  # The estimate for a grid without a published forecast.
 TIMEOUT_FAILURE = "with the contributions, the case had no solution when only the time for another attempt remained"
@@ -70,22 +70,15 @@ async def wait_for_obstruction(
 ) -> None:
     """Raise ``ObstructionError`` if contributed rows stall the solve, or it times out. ``previous`` is ``latest``."""
     await asyncio.sleep(budget.get_seconds_until(budget.spare_end_time))
-    changed_names = frozenset[str]() if evidence.has_solution else await _list_changed_feeders(inputs, case)
+    changed_names = frozenset[str]() if evidence.has_solution else await list_changed_feeders(inputs, case)
     while changed_names and not evidence.has_solution:
         if has_attempt_timed_out(previous, budget.get_elapsed_seconds(), budget.seconds, evidence, changed_names):
             raise ObstructionError(TIMEOUT_FAILURE)
         if names := evidence.find_obstructing_feeders() & changed_names:
             listed = ", ".join(f"feeder {name}" for name in sorted(names))
             raise ObstructionError(f"did not converge: the residuals of {listed} have stalled the solve", names)
-        await asyncio.sleep(_POLL_SECONDS)
+        await asyncio.sleep(POLL_SECONDS)
     await asyncio.Event().wait()
-
-
-async def check_islanded_feeders(inputs: InputLoader, case: CaseRecord, feeder_names: frozenset[str]) -> None:
-    """Raise ``ObstructionError`` if contributed rows may be why the island of ``feeder_names`` cannot balance."""
-    if names := feeder_names & await _list_changed_feeders(inputs, case):
-        listed = ", ".join(f"feeder {name}" for name in sorted(names))
-        raise ObstructionError(f"infeasible: an island cannot balance with the rows of {listed}", names)
 
 
 def has_attempt_timed_out(
@@ -109,10 +102,10 @@ def has_attempt_timed_out(
     if evidence.compute_residual_share(changed_names) < _SUSPECT_SHARE:
         needed_seconds = max(_RESERVE_FACTOR * retry_seconds, _MIN_RESERVE_FRACTION * budget_seconds)
         reserve_seconds = min(reserve_seconds, needed_seconds)
-    return _RETRY_MARGIN * retry_seconds < budget_seconds - elapsed_seconds <= reserve_seconds
+    return RETRY_MARGIN * retry_seconds < budget_seconds - elapsed_seconds <= reserve_seconds
 
 
-async def _list_changed_feeders(inputs: InputLoader, case: CaseRecord) -> frozenset[str]:
+async def list_changed_feeders(inputs: InputLoader, case: CaseRecord) -> frozenset[str]:
     """Return the feeders to which the contributions give other values than the region's own table does."""
     try:
         names = (await inputs.load_model(case.model)).header.feeder_names

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from contextlib import suppress
-from functools import partial
 
 from msgspec import json
 from msgspec.structs import replace
@@ -16,9 +15,9 @@ from tdopf.cluster.catalog.errors import (
 )
 from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
-from tdopf.cluster.coordinator.cases.device_return import limit_device_positions
+from tdopf.cluster.coordinator.cases.contribution_checks import ContributionChecks
 from tdopf.cluster.coordinator.cases.evidence import FeederEvidence
-from tdopf.cluster.coordinator.cases.exclusion import check_islanded_feeders, wait_for_obstruction
+from tdopf.cluster.coordinator.cases.exclusion import wait_for_obstruction
 from tdopf.cluster.coordinator.cases.executor import INTERRUPTIONS, ClusterExecutor
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -154,9 +153,9 @@ class CaseRunner:
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
         stored_state = (initial_state.table, state_ref) if initial_state and state_ref else None
         self._evidence = FeederEvidence(model.header.feeder_names)
-        forecast, initial_state = await limit_device_positions(
-            self._services.blobs, self._inputs, case, loaded.forecast, initial_state, budget
-        )
+        blobs = self._services.blobs
+        checks = ContributionChecks(blobs, self._inputs, case, model, loaded.forecast, initial_state, budget)
+        forecast, initial_state = await checks.prepare_inputs()
         executor = ClusterExecutor(
             self._services,
             self._owner,
@@ -171,14 +170,14 @@ class CaseRunner:
         )
         previous = None if must_start_cold(case) else warm_state.plan
         is_published, has_contributions = False, case.kind is CaseKind.FORECAST and case.contribution_count > 0
-        check_island = partial(check_islanded_feeders, self._inputs, case) if has_contributions else None
+        check_island = checks.check_islanded_feeders if has_contributions else None
 
         async def solve_and_commit() -> None:
             nonlocal is_published
-            outcome = await execute_case(
+            solving = execute_case(
                 executor, model.index, forecast, initial_state, identity, previous, budget, check_island
             )
-            await self._commit_result(executor, outcome)
+            await self._commit_result(executor, await checks.supervise_solve(solving, self._evidence))
             is_published = True
 
         try:
