@@ -16,7 +16,7 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.security import SecurityPolicy
 from tdopf.results.incumbent import rank_result
-from tdopf.results.look_ahead import planner, policy
+from tdopf.results.look_ahead import planner, policy, solves
 from tdopf.results.look_ahead.withholding import sum_shed_load
 from tdopf.solver.interface import InfeasibleError, SolveError
 from tdopf.solver.master import security
@@ -53,8 +53,8 @@ def describe_result(timed):
 
 def assert_says_what_it_lacks(timed):
     warnings = timed.summary["warnings"]
-    assert any(each.startswith(policy.STOP_WARNING) for each in warnings) == timed.outcome.is_cut_short
-    assert any(each.startswith(policy.FALLBACK_WARNING) for each in warnings) == timed.outcome.has_plan_fallback
+    assert any(each.startswith(solves.STOP_WARNING) for each in warnings) == timed.outcome.is_cut_short
+    assert any(each.startswith(solves.FALLBACK_WARNING) for each in warnings) == timed.outcome.has_plan_fallback
 
 
 @pytest.fixture

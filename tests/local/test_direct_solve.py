@@ -9,7 +9,7 @@ import pytest
 from tdopf.formats.result.files import INITIAL_STATE_FILE
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
-from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead import solves
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import termination
 from tests.local.test_deadline import LARGE_NETWORK_OPTIONS, STEPS, create_forecast, create_grids, describe_result
@@ -102,7 +102,7 @@ def test_verdict_is_that_of_the_case_without_its_plan(solver):
 
 @pytest.mark.parametrize("is_secured", [False, True])
 def test_cold_case_converges_from_a_cold_start_once(grids, is_secured, monkeypatch):
-    monkeypatch.setattr(policy, "DEFAULT_OPTIONS", LARGE_NETWORK_OPTIONS)
+    monkeypatch.setattr(solves, "DEFAULT_OPTIONS", LARGE_NETWORK_OPTIONS)
     grid = grids[is_secured]
     with LocalSolver(grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
         forecast = create_forecast(solver, 0.7, ADVISORY_SCALES)

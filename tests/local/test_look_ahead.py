@@ -12,7 +12,7 @@ from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.plan import PlanFailure, PlanFailureCause
-from tdopf.results.look_ahead import planner, policy
+from tdopf.results.look_ahead import planner, solves
 from testbed.service import format_interval, run_tdopf
 from tests.solver.test_documented_costs import create_device_grid
 from tests.support.engine_results import read_grid
@@ -180,7 +180,7 @@ def test_case_is_solved_without_a_plan_that_fails(ramped_grid, monkeypatch, plan
     files = solve_rows(ramped_grid, PEAK)
     assert read_column(files, "generators", "p_mw") == pytest.approx([100, 50, 0], abs=1e-3)
     (warning,) = read_summary(files)["warnings"]
-    assert warning.startswith(policy.FALLBACK_WARNING) and reason in warning
+    assert warning.startswith(solves.FALLBACK_WARNING) and reason in warning
     assert read_summary(files)["look_ahead_minutes"] == 0 and "plan.parquet" not in files
     assert fault is fail_to_converge or plan_errors.pop()
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
-from tdopf.results.look_ahead import planner, policy
+from tdopf.results.look_ahead import planner, policy, solves
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.plan.solve import PLAN_OPTIONS
 
@@ -51,7 +51,7 @@ def install_plan_faults(switch_directory):
         if (switch_directory / TIMEOUT_SWITCH).exists():
             while not (switch_directory / STARTED_FILE).exists():
                 await asyncio.sleep(0.01)
-            raise policy._NoTimeError
+            raise solves.NoTimeError
         return await wait_for_plan(work, job)
 
     def count_interruptions_with_faults(case):

@@ -11,7 +11,7 @@ import pytest
 from tdopf.client import Client
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.verify import verify_result_directory
-from tdopf.results.look_ahead import policy
+from tdopf.results.look_ahead import solves
 from testbed.cluster import start_cluster, wait_until
 from testbed.patching import activate_switch, patch_nodes
 from testbed.service import format_interval, open_http, run_tdopf, write_grid
@@ -112,7 +112,7 @@ def test_failed_plan_is_reported_and_loses_no_interval(cluster, client, grid, sw
     with activate_switch(switch_directory, FAILURE_SWITCH):
         result = wait_for_result(client, submit_table(client, grid, 0))
     assert result.summary.look_ahead_minutes == 0 and get_output_mw(result) == pytest.approx(30, abs=0.01)
-    assert any(warning.startswith(policy.FALLBACK_WARNING) for warning in result.summary.warnings)
+    assert any(warning.startswith(solves.FALLBACK_WARNING) for warning in result.summary.warnings)
     assert read_metric(cluster, "latest_plan_fallback", grid) == 1
     wait_until(lambda: any(f"{grid} has lost its plan" in warning for warning in client.get_health().warnings))
     assert wait_for_result(client, client.replay_case(grid, result.case.case_id)).summary.look_ahead_minutes == 0
