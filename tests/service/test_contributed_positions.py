@@ -76,11 +76,24 @@ def test_tap_that_the_region_holds_is_not_released_beyond_its_limits(run_interva
     assert run_intervals(OPTIMIZED_CONTROLS, tables, {3: rows})[3] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bus voltage is not checked against the next interval")
-def test_wider_limit_does_not_move_a_bus_voltage_out_of_reach(run_intervals):
-    table = "feeder,element,voltage_max_pu\nf,limits,{}\n"
-    rows = dict.fromkeys(range(1, 5), table.format(1.05))
-    run_intervals("max_voltage_change_pu = 0.005\n", [table.format(1.01).encode()] * 6, rows, load_model=1)
+@pytest.mark.parametrize("settings", ["", OPTIMIZED_CONTROLS], ids=["fixed tap", "optimized tap"])
+@pytest.mark.parametrize("first_index", [0, 1])
+@pytest.mark.parametrize(
+    ("column", "limits_pu", "load_model"), [("voltage_max_pu", (1.01, 1.05), 1), ("voltage_min_pu", (1.0, 0.9), 2)]
+)
+def test_wider_limit_does_not_move_a_bus_voltage_out_of_reach(
+    run_intervals, settings, first_index, column, limits_pu, load_model
+):
+    own, wider = (f"feeder,element,{column}\nf,limits,{limit_pu}\n" for limit_pu in limits_pu)
+    rows = dict.fromkeys(range(first_index, 5), wider)
+    counts = run_intervals(f"{settings}max_voltage_change_pu = 0.005\n", [own.encode()] * 6, rows, load_model)
+    assert counts == [int(index in rows) for index in range(6)]
+
+
+def test_bus_voltage_is_not_bounded_where_the_rows_need_it(run_intervals):
+    table = b"feeder,element,voltage_max_pu\nf,limits,1.01\n"
+    rows = {0: "feeder,element,voltage_min_pu,voltage_max_pu\nf,limits,1.025,1.06\n"}
+    assert run_intervals("max_voltage_change_pu = 0.005\n", [table], rows) == [1]
 
 
 def test_true_position_is_merged_in_a_first_interval(client, tmp_path):
