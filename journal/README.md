@@ -104,6 +104,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [Switching by a forecast equals importing the model in that state](decisions/switched-circuits.md)
 - [A feeder that no shedding can help](decisions/local-trouble.md)
 - [Prices without the proximal term](decisions/secured-prices.md)
+- [One binding solve per forecast](decisions/direct-solve.md)
 
 ### Models and files
 

@@ -1,0 +1,42 @@
+# One binding solve per forecast
+
+## The problem
+
+Under [one deadline](one-deadline.md), a forecast with advisory rows ran its required solve, its plan and its whole solve in turn, and the last used nothing of the first.
+On `case10192_epigrids` with 2,400 feeders, the required solve took 4.8 s of a warm forecast's 15.8 s, and a cold forecast converged from a cold start twice.
+
+## Continuing from the required solve
+
+The first guess was to start the whole solve from the required one's solution. These are its iterations on that network with 200 feeders and seed 20001, with the count of early screenings.
+
+| Start of the whole solve | 16:50, cold | 16:55 | 17:00, with a trip |
+|---|---|---|---|
+| The last published result, or cold | 59; 2 | 20 | 15 |
+| The required solve's first solution, for master and feeders | 51; 2 | 21 | 21 |
+| The same for the master alone | 56; 2 | | |
+| Its end, after its N-1 passes, for master and feeders | 16; 1 | 19 | |
+| The same for the master alone | 30 and a pricing run of 9; 2 | 18 | 15 |
+| The required solve itself | 78; 1 | 46 | 22 |
+
+**It saves nothing in a warm case.** The last result had almost the same terms, so it is as near as the optimum without any. A warm run also needs about 15 iterations from any start.
+
+**A cold case continues from it.** Only the master does, so the feeders need no second copy of an unpublished warm start, and a lost worker changes no number.
+The plan runs beside the required solve's N-1 passes, for which the feeders are reduced within that solve's attempt. A replay without a calibration repeats both solves, and so has the same digest.
+
+## The direct solve
+
+So one solve is possible only if the whole solve comes first, and no order that puts it first is free for every forecast: one that needs all of its time has none for a plan.
+
+| Option | Outcome |
+|---|---|
+| The required solve beside the plan, always | Not built. The reduction must still precede it, it ends 1-3 s after the plan, and it takes the plan's cores and interpreter |
+| A head start of a fixed part of the deadline, and then the required solve | Not built. Each slow forecast would be solved three times, and those set the p99 |
+| **The whole solve first, while evidence shows that the case is easy** | The required solve runs first in every other case, and as soon as the evidence ends |
+
+The evidence is that the last solve reached a solution in a third of this case's time, that the loads have moved by at most 5% since, that the plan is ready within a tenth of the time, and that no run fails.
+[The manual](../../docs/reference/deadline.md#the-order-of-work) has the rules. The durations only choose the order, and the whole result is the same in each.
+
+The last forecast's duration alone [was no evidence](../bugs/harmless-row-costs-slow-interval.md) after a load step, hence the test of the loads. A solve that is slow but keeps lowering its barrier is not stopped,
+because its cause, such as a lost site, would slow the required solve as much.
+
+**What it costs.** A forecast that looks easy but is not can lose up to a quarter of its time to the plan or to a failed run. One whose direct solve stalls is saved only if its required solve fits into what is left.
