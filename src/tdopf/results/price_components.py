@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 from scipy import sparse
-from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.branch_ratings import compute_end_limits
@@ -13,6 +12,7 @@ from tdopf.model.result import Columns
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.results.shadow_prices import split_element_names
+from tdopf.solver.linalg.network_lu import factor_network_matrix
 from tdopf.solver.transmission.formulation import build_formulation
 
 
@@ -25,7 +25,8 @@ def split_prices(
     def sum_by_island(values: FloatArray) -> FloatArray:
         return np.bincount(island, values).astype(float)[island]
 
-    delivery = _compute_delivery_factors(network, solution, _find_regulated_buses(network, limits))
+    jacobian = _TerminalFlows(network, solution).build_jacobian()
+    delivery = _AdjointSystem(network, jacobian, _find_regulated_buses(network, limits)).compute_delivery_factors()
     has_price = ~np.isnan(price)
     weight = np.maximum(load_mw, 0.0) * has_price
     weight = np.where(sum_by_island(weight) > 0, weight, has_price)
@@ -69,9 +70,9 @@ def compute_branch_prices(network: TransmissionNetwork, solution: TransmissionSo
         np.bincount(flows.near, 2 * (weight * flows.own).real + by_far_voltage, count)
         + np.bincount(flows.far, by_far_voltage, count),
     )
-    is_regulated = _find_regulated_buses(network, limits)
-    prices = _solve_adjoint(network, flows.build_jacobian(), is_regulated, gradient).reshape(2, count)
-    return prices / np.maximum(abs(_compute_delivery_factors(network, solution, is_regulated)), 1.0)
+    system = _AdjointSystem(network, flows.build_jacobian(), _find_regulated_buses(network, limits))
+    prices = system.differentiate_function(gradient).reshape(2, count)
+    return prices / np.maximum(abs(system.compute_delivery_factors()), 1.0)
 
 
 def _find_regulated_buses(network: TransmissionNetwork, limits: Columns) -> BoolArray:
@@ -119,23 +120,26 @@ class _TerminalFlows:
         return sparse.block_array([[by_angle.real, by_voltage.real], [by_angle.imag, by_voltage.imag]], format="csr")
 
 
-def _compute_delivery_factors(
-    network: TransmissionNetwork, solution: TransmissionSolution, is_regulated: BoolArray
-) -> FloatArray:
-    """Return the MW that the reference bus supplies per MW of load at each bus."""
-    jacobian, is_reference = _TerminalFlows(network, solution).build_jacobian(), network.buses.is_reference
-    gradient = np.append(is_reference, np.zeros(len(is_reference))) @ jacobian
-    return is_reference + _solve_adjoint(network, jacobian, is_regulated, gradient)[: len(is_reference)]
+class _AdjointSystem:
+    """The factored transpose of the power flow's Jacobian."""
 
+    def __init__(self, network: TransmissionNetwork, jacobian: sparse.csr_array, is_regulated: BoolArray) -> None:
+        self._jacobian, self._is_reference = jacobian, network.buses.is_reference
+        is_fixed = np.append(self._is_reference, is_regulated)
+        self._free = free = np.flatnonzero(np.tile(network.buses.in_service, 2) & ~is_fixed)
+        try:
+            self._factors = factor_network_matrix(jacobian[free][:, free].T)
+        except RuntimeError:  # The Jacobian is singular, so there is no derivative.
+            self._factors = None
 
-def _solve_adjoint(
-    network: TransmissionNetwork, jacobian: sparse.csr_array, is_regulated: BoolArray, gradient: FloatArray
-) -> FloatArray:
-    """Return the derivatives of a function by each bus's P and Q load, given its ``gradient`` by the voltages."""
-    buses, derivatives = network.buses, np.zeros(len(gradient))
-    free = np.flatnonzero(np.tile(buses.in_service, 2) & ~np.append(buses.is_reference, is_regulated))
-    try:
-        derivatives[free] = splu(jacobian[free][:, free].T.tocsc()).solve(-gradient[free])
-    except RuntimeError:  # The Jacobian is singular, so there is no derivative.
-        derivatives[free] = np.nan
-    return derivatives
+    def differentiate_function(self, gradient: FloatArray) -> FloatArray:
+        """Return the derivatives of a function by each bus's P and Q load, given its ``gradient`` by the voltages."""
+        derivatives = np.zeros(len(gradient))
+        derivatives[self._free] = self._factors.solve(-gradient[self._free]) if self._factors else np.nan
+        return derivatives
+
+    def compute_delivery_factors(self) -> FloatArray:
+        """Return the MW that the reference bus supplies per MW of load at each bus."""
+        is_reference = self._is_reference
+        gradient = np.append(is_reference, np.zeros(len(is_reference))) @ self._jacobian
+        return is_reference + self.differentiate_function(gradient)[: len(is_reference)]

@@ -1,18 +1,20 @@
 """Which buses are short: those whose price generation or branch limits have raised, and not a voltage drop."""
 
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 from scipy import sparse
-from scipy.sparse.linalg import spsolve
+from scipy.sparse.linalg import SuperLU
 
-from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.islands import label_islands
+from tdopf.solver.linalg.network_lu import factor_network_matrix
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.transmission.constraints.bounds import Bounds
 from tdopf.solver.transmission.constraints.reactive import ReactiveLimits
 from tdopf.solver.transmission.constraints.shedding import SMALLEST_SHED_PU, LoadShedding
-from tdopf.solver.transmission.formulation import get_generator_entries
+from tdopf.solver.transmission.formulation import UnsignedArray, get_generator_entries
 from tdopf.solver.transmission.problem import MasterPoint
 
 _LOSS_FACTOR = 1.2  # Losses can raise an ordinary price to this multiple of the highest offer.
@@ -62,10 +64,26 @@ def label_ac_islands(point: MasterPoint) -> IntegerArray:
 
 def build_admittance_laplacian(point: MasterPoint) -> sparse.csr_array:
     """Return the bus admittance matrix without its shunts."""
-    model, bus_count = point.formulation, point.problem.bus_count
-    near, far = model.terminal_bus, model.terminal_bus.reshape(-1, 2)[:, ::-1].ravel()
-    mutual = sparse.csr_array((model.mutual_admittance.conj(), (near, far)), (bus_count, bus_count))
+    return _build_laplacian(
+        point.formulation.terminal_bus, point.formulation.mutual_admittance, point.problem.bus_count
+    )
+
+
+def _build_laplacian(terminal_bus: UnsignedArray, admittance: ComplexArray, bus_count: int) -> sparse.csr_array:
+    far_bus = terminal_bus.reshape(-1, 2)[:, ::-1].ravel()
+    mutual = sparse.csr_array((admittance.conj(), (terminal_bus, far_bus)), (bus_count, bus_count))
     return mutual - sparse.diags_array(mutual.sum(axis=1))
+
+
+@lru_cache(maxsize=2)
+def _factor_laplacian(terminal_bus_bytes: bytes, admittance_bytes: bytes, is_free_bytes: bytes) -> SuperLU | None:
+    """Return the factors of the free buses' block, or None if it is singular. They rarely change between forecasts."""
+    free = np.flatnonzero(is_free := np.frombuffer(is_free_bytes, np.bool_))
+    terminals = np.frombuffer(terminal_bus_bytes, np.uint32), np.frombuffer(admittance_bytes, np.complex128)
+    try:
+        return factor_network_matrix(_build_laplacian(*terminals, len(is_free))[free][:, free])
+    except RuntimeError:
+        return None
 
 
 def _list_source_buses(point: MasterPoint) -> IntegerArray:
@@ -110,9 +128,9 @@ def _compute_scarcity_prices(point: MasterPoint) -> FloatArray:
         if not isinstance(family, Bounds | ReactiveLimits):
             family.subtract_gradient(point.state, point.iterate.z[rows], gradient)
     by_angle, by_voltage = gradient[: 2 * bus_count].reshape(-1, 2).T
-    laplacian = build_admittance_laplacian(point)
-    congestion, free = np.zeros(bus_count), np.flatnonzero(buses.in_service & ~buses.is_reference)
-    congestion[free] = -spsolve(laplacian[free][:, free].tocsc(), (by_voltage - 1j * by_angle)[free]).real
+    model, congestion, is_free = point.formulation, np.zeros(bus_count), buses.in_service & ~buses.is_reference
+    factors = _factor_laplacian(model.terminal_bus.tobytes(), model.mutual_admittance.tobytes(), is_free.tobytes())
+    congestion[is_free] = -factors.solve((by_voltage - 1j * by_angle)[is_free]).real if factors else np.nan
     island, sources, prices = label_ac_islands(point), _list_source_buses(point), point.iterate.y
     totals = np.bincount(island[sources], (prices[:, 0] - congestion)[sources], bus_count)
     np.minimum.at(reactive := np.full(bus_count, prices[:, 1].max()), island[sources], prices[sources, 1])

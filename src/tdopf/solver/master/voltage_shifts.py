@@ -6,9 +6,9 @@ other bus keeps its Q, so its voltage is a weighted mean of the regulators'.
 
 import numpy as np
 from scipy import sparse
-from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.solver.linalg.network_lu import factor_network_matrix
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.short_buses import build_admittance_laplacian
 from tdopf.solver.protocol import Reply
@@ -100,9 +100,9 @@ class _RegulatedNetwork:
     def __init__(self, susceptance: sparse.csr_array, is_regulator: BoolArray) -> None:
         self._susceptance, self.is_regulator = susceptance, is_regulator
         others = self._others = np.flatnonzero(~is_regulator)
-        block = susceptance[others][:, others] + _SHUNT_PU * sparse.eye_array(len(others))
-        # The factors are so sparse that supernodes and an unsymmetric ordering would take most of the time.
-        self._factors = splu(block.tocsc(), "MMD_AT_PLUS_A", diag_pivot_thresh=0.01, relax=1, panel_size=1)
+        self._factors = factor_network_matrix(
+            susceptance[others][:, others] + _SHUNT_PU * sparse.eye_array(len(others))
+        )
 
     def extend_voltages(self, changes: FloatArray) -> FloatArray:
         """Return the change of every voltage for the regulators' ``changes``, which are 0 at other buses."""
