@@ -105,6 +105,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A feeder that no shedding can help](decisions/local-trouble.md)
 - [Prices without the proximal term](decisions/secured-prices.md)
 - [One binding solve per forecast](decisions/direct-solve.md)
+- [The time of one iteration on hard networks](decisions/iteration-time.md)
 
 ### Models and files
 

@@ -15,10 +15,6 @@ def test_only_rounding_of_the_limit_is_accepted(limit_error_pu, is_accepted):
     curvature, replies = np.array([7e12]), np.zeros((1, len(Reply)))
     step = limit_error_pu * curvature[0]
     replies[0, [Reply.SIZE, Reply.GRADIENT_V, Reply.GRADIENT_V_STEP]] = 2.0, 89.0 + step, step
-    models = SimpleNamespace(
-        replies=replies,
-        attachment=SimpleNamespace(sum_by_bus=np.array, bus_index=[0]),
-        compute_voltage_residuals=lambda _: np.zeros(1),
-    )
-    error = _compute_gradient_error(SimpleNamespace(dual_scale=1.0), models, curvature)
+    models = SimpleNamespace(replies=replies, attachment=SimpleNamespace(sum_by_bus=np.array, bus_index=np.array([0])))
+    error = _compute_gradient_error(SimpleNamespace(dual_scale=1.0, scaled_stationarity=np.zeros(2)), models, curvature)
     assert (error <= DEFAULT_OPTIONS.extreme_cost_weight * DEFAULT_OPTIONS.worst_dual_tolerance) == is_accepted

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from types import FunctionType
-from typing import Any, NewType
+from typing import Any, Protocol
 
 import numpy as np
 from llvmlite import ir
@@ -29,8 +29,6 @@ from tdopf.solver.linalg.compilation import (
 from tdopf.solver.linalg.primitives import mark_nonnegative
 from tdopf.solver.linalg.static_blocks import emit_pointer
 
-TaskKernel = NewType("TaskKernel", object)
-
 TASK_COUNT = 8
 _SPIN_COUNT = 100_000  # The caller's polls before it yields its core, which a task's thread may be waiting for.
 # A thread that shares its core could be preempted during a task, which would delay the caller, so it backs off.
@@ -43,6 +41,10 @@ _FINISHED, _READY, _RUNNING = range(3)
 _thread_limit = TASK_COUNT
 _yield_core = types.ExternalFunction("sched_yield", types.int32())
 _call_task = define_indirect_call(types.none)
+
+
+class TaskKernel(Protocol):
+    def __call__(self, queue: IntegerArray, /, *arguments: Any) -> None: ...
 
 
 def disable_task_threads() -> None:
@@ -66,7 +68,7 @@ class TaskRunner:
         self._queue[0, _IS_RELEASED] = False
         for _ in range(len(self._idle_first_tasks)):
             self._executor.submit(self._serve_tasks, self._idle_first_tasks.popleft())
-        kernel(self._queue, *arguments)  # type: ignore[operator]
+        kernel(self._queue, *arguments)
 
     def release_threads(self) -> None:
         """End the polling now, because no task will follow soon."""
@@ -84,7 +86,15 @@ def compile_tasks(function: Callable[..., None]) -> TaskKernel:
     namespace = {"task_function": compile_subroutine(function), "__name__": function.__module__}
     kernel = FunctionType(_submit_tasks.__code__, globals() | namespace)
     kernel.__qualname__ = f"{function.__module__.rpartition('.')[2]}.{function.__qualname__}"
-    return TaskKernel(compile_in_place(kernel))
+    return compile_in_place(kernel)
+
+
+def compile_task_sequence(function: Callable[..., None]) -> TaskKernel:
+    """Compile a function for ``run_tasks`` that passes its first argument, the queue, to other task kernels.
+
+    Each return to Python costs a dispatch, and a wait for the GIL while another thread holds it.
+    """
+    return compile_in_place(function)
 
 
 def compile_range(function: Function) -> Function:

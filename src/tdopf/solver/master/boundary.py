@@ -13,7 +13,6 @@ from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
-from tdopf.solver.transmission.problem import MasterPoint
 
 _SMALLEST_COMPLIANCE = 1e-30  # Rounding can make that of a pinned voltage negative.
 
@@ -93,12 +92,6 @@ class FeederModels:
         total = np.maximum(voltage_compliance, _SMALLEST_COMPLIANCE)
         # The network's share of the curvature is lost to rounding beside that of an active limit.
         return total / np.maximum(1 - total * self.replies[:, Reply.CURVATURE], np.finfo(float).eps)
-
-    def compute_voltage_residuals(self, point: MasterPoint) -> FloatArray:
-        """Return the stationarity residual in the voltage of each bus with a feeder, and 0 for any other bus."""
-        residuals, buses = np.zeros(len(self._voltage)), self.attachment.bus_index
-        residuals[buses] = point.scaled_stationarity[2 * buses + 1]
-        return residuals
 
     def compute_window_distances(
         self, voltage_step: FloatArray, smallest_pu: float, radius_pu: FloatArray

@@ -40,14 +40,15 @@ class Residuals(NamedTuple):
 def _compute_gradient_error(point: MasterPoint, models: FeederModels, curvature: FloatArray) -> float:
     """Return the largest relative correction that the voltage gradient of the feeders' iterates at any bus needs.
 
-    The larger their ``curvature``, the more of the residual they absorb. A large correction can release a limit.
+    ``curvature`` is, per feeder, the total at its bus. The larger it is, the more of the residual the feeders absorb.
+    A large correction can release a limit.
     """
     replies, sum_by_bus, buses = models.replies, models.attachment.sum_by_bus, models.attachment.bus_index
     step, cost = replies[:, Reply.GRADIENT_V_STEP], PRICE_SCALE * point.dual_scale * replies[:, Reply.SIZE]
-    residual = abs(models.compute_voltage_residuals(point) - sum_by_bus(step))
+    residual = abs(point.scaled_stationarity[2 * buses + 1] - sum_by_bus(step)[buses])
     residual = np.maximum(residual - _VOLTAGE_ROUNDING_PU * curvature, 0.0)
-    scale = sum_by_bus(cost + _GRADIENT_WEIGHT * abs(replies[:, Reply.GRADIENT_V] - step))
-    return compute_max_norm((residual * curvature / (curvature + _PINNING_CURVATURE))[buses] / scale[buses])
+    scale = sum_by_bus(cost + _GRADIENT_WEIGHT * abs(replies[:, Reply.GRADIENT_V] - step))[buses]
+    return compute_max_norm(residual * curvature / (curvature + _PINNING_CURVATURE) / scale)
 
 
 def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArray) -> Residuals:
@@ -55,8 +56,9 @@ def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArra
     replies, master, scale = models.replies, point.iterate, point.dual_scale
     stationarity = abs(point.scaled_stationarity) / (PRICE_SCALE * scale)
     # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
-    curvature = abs(models.attachment.sum_by_bus(replies[:, Reply.CURVATURE]))
-    stationarity[1 : master.y.size : 2] /= 1 + curvature / _PINNING_CURVATURE
+    buses = models.attachment.bus_index
+    curvature = abs(models.attachment.sum_by_bus(replies[:, Reply.CURVATURE])[buses])
+    stationarity[2 * buses + 1] /= 1 + curvature / _PINNING_CURVATURE
     gradient_error = _compute_gradient_error(point, models, curvature)
     price_error = abs(models.price_mismatch).mean(axis=1) / PRICE_SCALE
     feeder_errors = np.array(

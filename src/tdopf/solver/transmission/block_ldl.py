@@ -23,7 +23,7 @@ from tdopf.solver.linalg.compilation import (
 )
 from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative, prefetch_element
 from tdopf.solver.linalg.static_blocks import Block
-from tdopf.solver.linalg.tasks import TaskRunner, compile_tasks, select_range
+from tdopf.solver.linalg.tasks import TaskRunner, compile_task_sequence, compile_tasks, select_range
 from tdopf.solver.transmission.block_arrays import (
     allocate_blocks,
     get_block,
@@ -64,6 +64,13 @@ class _Factorization(NamedTuple):
     block_of_column: UnsignedArray  # In each task's present row.
 
 
+class _Selection(NamedTuple):
+    vertices: IntegerArray
+    rows: IntegerArray  # Of ``vertices``.
+    is_selected: BoolArray  # Those rows, and their ancestors in the elimination tree.
+    scratch: FloatArray
+
+
 class BlockLDL:
     """The caller fills ``diagonal[vertex]`` and ``off_diagonal[edge]``, block (first, second), then factors."""
 
@@ -76,57 +83,41 @@ class BlockLDL:
         pivots = allocate_blocks(_BLOCKS_PER_PAGE * PARTITION_COUNT).reshape(PARTITION_COUNT, -1, 4)
         columns = np.empty((PARTITION_COUNT, vertex_count), np.uint32)
         self._arrays = _Factorization(self._pattern, self.diagonal, self.off_diagonal, self._factor, pivots, columns)
-        self._separator = range(self._pattern.partition_start[-1], vertex_count)
         self._largest_group = int(np.diff(self._pattern.group_start).max())
         # One vector per row, and then each partition's terms of the separator's rows.
-        self._work = np.empty((vertex_count + PARTITION_COUNT * len(self._separator), 4))
+        separator_count = vertex_count - int(self._pattern.partition_start[-1])
+        self._work = np.empty((vertex_count + PARTITION_COUNT * separator_count, 4))
+        self._selection: _Selection | None = None  # Of the last ``compute_inverse_diagonal``.
 
     def factor_matrix(self) -> int | None:
         """Return the number of negative eigenvalues, or ``None`` if a pivot block is singular."""
-        counts = np.empty(PARTITION_COUNT, np.int64)
-        self._runner.run_tasks(_factor_partition, self._arrays, counts)
-        for offset in range(0, self._largest_group, _PANEL_ROW_COUNT):
-            self._runner.run_tasks(_update_panels, self._arrays, offset, counts)
-            self._runner.run_tasks(_factor_panel, self._arrays, offset, counts)
-        return None if SINGULAR in counts else int(counts.sum())
-
-    def refactor_matrix(self, is_changed: BoolArray) -> bool:
-        """Update the factors on this thread; return False if a pivot block is singular.
-
-        ``is_changed[vertex]`` marks each changed diagonal block, and both ends of each changed edge. It must be true
-        everywhere unless the previous factorization succeeded.
-        """
-        is_stale = _mark_ancestor_rows(self._pattern, is_changed)
-        runs = np.flatnonzero(np.diff(is_stale, prepend=False, append=False)).reshape(-1, 2)
-        return _factor_runs(self._arrays, runs)
-
-    def invert_pivots(self) -> FloatArray:
-        """Return the inverse of each ``S[k, k]``, in the order of elimination."""
-        return self._factor.transform.mT @ self._factor.inverse @ self._factor.transform
+        self._runner.run_tasks(
+            _factor_matrix, self._arrays, self._largest_group, counts := np.empty(PARTITION_COUNT, int)
+        )
+        return None if SINGULAR in counts.tolist() else sum(counts.tolist())
 
     def compute_inverse_diagonal(self, vertices: IntegerArray, component: int) -> FloatArray:
         """Return the inverse's diagonal entry for ``component`` of ``vertices``. This overwrites the factors."""
         if not len(vertices):
             return np.empty(0)
-        is_selected = _mark_ancestor_rows(self._pattern, np.bincount(vertices, minlength=len(self.diagonal)) > 0)
-        row_length = int(np.diff(self._pattern.row_start).max()) + _BLOCKS_PER_PAGE
+        if not (self._selection and np.array_equal(self._selection.vertices, vertices)):
+            self._selection = self._select_vertices(vertices)
+        _, rows, is_selected, scratch = self._selection
+        self._runner.run_tasks(_invert_selected_rows, self._arrays, is_selected, scratch)
+        return self._factor.inverse[rows, component, component]
+
+    def _select_vertices(self, vertices: IntegerArray) -> _Selection:
+        pattern, vertex_count = self._pattern, len(self.diagonal)
+        (row_of_vertex := np.empty(vertex_count, np.int64))[pattern.order] = np.arange(vertex_count)
+        is_selected = _mark_ancestor_rows(pattern, np.bincount(vertices, minlength=vertex_count) > 0)
+        row_length = int(np.diff(pattern.row_start).max()) + _BLOCKS_PER_PAGE
         scratch = allocate_blocks(_PANEL_ROW_COUNT * row_length).reshape(_PANEL_ROW_COUNT, row_length, 4, 4)
-        for stop in range(self._separator.stop, self._separator.start, -_PANEL_ROW_COUNT):
-            arguments = self._arrays, is_selected, scratch, max(stop - _PANEL_ROW_COUNT, self._separator.start), stop
-            self._runner.run_tasks(_begin_inverse_panel, *arguments)
-            _complete_inverse_panel(*arguments)
-        self._runner.run_tasks(_invert_partition, self._arrays, is_selected, scratch)
-        entries, rows = np.empty(len(self.diagonal)), np.flatnonzero(is_selected)
-        entries[self._pattern.order[rows]] = self._factor.inverse[rows, component, component]
-        return entries[vertices]
+        return _Selection(vertices.copy(), row_of_vertex[vertices], is_selected, scratch)
 
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
         arguments, solution = (self._pattern, self._factor, self._work), np.empty(right_hand_side.shape)
-        right_hand_side = np.ascontiguousarray(right_hand_side)
-        self._runner.run_tasks(_reduce_partition, *arguments, right_hand_side)
-        self._runner.run_tasks(_solve_separator, *arguments, right_hand_side, solution)
-        self._runner.run_tasks(_solve_partition, *arguments, solution)
+        self._runner.run_tasks(_solve_system, *arguments, np.ascontiguousarray(right_hand_side), solution)
         return solution
 
 
@@ -222,6 +213,14 @@ def _factor_panel(task: int, arrays: _Factorization, offset: int, counts: Intege
         counts[task] = SINGULAR if count == SINGULAR else counts[task] + count
 
 
+@compile_task_sequence
+def _factor_matrix(queue: IntegerArray, arrays: _Factorization, largest_group: int, counts: IntegerArray) -> None:
+    _factor_partition(queue, arrays, counts)
+    for offset in range(0, largest_group, _PANEL_ROW_COUNT):
+        _update_panels(queue, arrays, offset, counts)
+        _factor_panel(queue, arrays, offset, counts)
+
+
 @compile_kernel
 def _mark_ancestor_rows(pattern: FactorPattern, is_given: BoolArray) -> BoolArray:
     """Mark the rows of the given vertices, and their ancestors in the elimination tree."""
@@ -231,15 +230,6 @@ def _mark_ancestor_rows(pattern: FactorPattern, is_given: BoolArray) -> BoolArra
         if is_marked[row] and pattern.row_start[row] < pattern.row_start[row + 1]:
             is_marked[pattern.block_column[pattern.row_start[row]]] = True
     return is_marked
-
-
-@compile_in_place
-def _factor_runs(arrays: _Factorization, runs: IntegerArray) -> bool:
-    zero = mark_nonnegative(0)  # A literal would compile another specialization.
-    for run in range(len(runs)):  # noqa: SIM110 - Numba has no generator expressions.
-        if _factor_rows(arrays, zero, runs[run, 0], runs[run, 1], zero) == SINGULAR:
-            return False
-    return True
 
 
 @compile_subroutine
@@ -330,6 +320,20 @@ def _solve_partition(task: int, pattern: FactorPattern, factor: Factor, work: Fl
     _substitute_backward(pattern, factor, work, solution, start, stop)
 
 
+@compile_task_sequence
+def _solve_system(
+    queue: IntegerArray,
+    pattern: FactorPattern,
+    factor: Factor,
+    work: FloatArray,
+    right_hand_side: FloatArray,
+    solution: FloatArray,
+) -> None:
+    _reduce_partition(queue, pattern, factor, work, right_hand_side)
+    _solve_separator(queue, pattern, factor, work, right_hand_side, solution)
+    _solve_partition(queue, pattern, factor, work, solution)
+
+
 @compile_inline
 def _subtract_inverse_row(arrays: _Factorization, scratch: FloatArray, block: int, first: int, end: int) -> None:
     """Apply the inverted row of ``block``'s column to the blocks from ``block`` to ``end``.
@@ -407,7 +411,7 @@ def _begin_inverse_panel(
             _begin_inverse_row(arrays, scratch[index], mark_nonnegative(start + index), stop)
 
 
-@compile_in_place
+@compile_subroutine
 def _complete_inverse_panel(
     arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray, start: int, stop: int
 ) -> None:
@@ -426,3 +430,15 @@ def _invert_partition(task: int, arrays: _Factorization, is_selected: BoolArray,
         if is_selected[row]:
             _begin_inverse_row(arrays, scratch[task], row, row)
             _complete_inverse_row(arrays, scratch[task], row)
+
+
+@compile_task_sequence
+def _invert_selected_rows(
+    queue: IntegerArray, arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray
+) -> None:
+    separator_start = arrays.pattern.partition_start[PARTITION_COUNT] + 0
+    for stop in range(len(is_selected), separator_start, -_PANEL_ROW_COUNT):
+        start = max(stop - _PANEL_ROW_COUNT, separator_start)
+        _begin_inverse_panel(queue, arrays, is_selected, scratch, start, stop)
+        _complete_inverse_panel(arrays, is_selected, scratch, start, stop)
+    _invert_partition(queue, arrays, is_selected, scratch)

@@ -12,18 +12,40 @@ An unknown's index is ``4 * vertex + slot``. Each term and each force adds one n
 """
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, keep_loop_rolled
+from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative
+from tdopf.solver.linalg.tasks import TaskRunner, compile_tasks, select_range
+from tdopf.solver.transmission.block_arrays import get_block, set_block, transpose_block
 from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.condensation import GeneratorFactors, Responses
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
 from tdopf.solver.transmission.constraints.catalog import Constraints
-from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
+from tdopf.solver.transmission.symbolic import sort_by_key
 
-_SLOT_COUNT = 4
+_SLOT_COUNT, _BLOCK_LENGTH = 4, 16
+
+
+class BorderTerms(NamedTuple):
+    """The values that do not depend on the curvature, so that every regularization of one system shares them."""
+
+    entries: FloatArray  # Of the families' patterns, and then of the proxies.
+    diagonal: FloatArray  # Per unknown of the border.
+
+
+class _Layout(NamedTuple):
+    """The entries by block: first those of the border's vertices, and then those of its edges."""
+
+    block_start: UnsignedArray
+    source: UnsignedArray  # The index in ``BorderTerms.entries``.
+    target: UnsignedArray  # The index in the block.
+    kept_variable: IntegerArray  # Per unknown of the border: its index in x if it is a kept variable, or else -1.
+    generators: IntegerArray  # Of the last vertices.
 
 
 class Border:
@@ -69,36 +91,42 @@ class Border:
         # A fixed variable's entries have no target.
         targets = self._locate_entries(first, second)
         targets[: len(variables)][~model.is_free[variables]] = -1
-        *self._targets, self._proxy_targets = np.split(targets, np.cumsum([len(each.entry_term) for each in patterns]))
+        used, own_count = np.flatnonzero(targets >= 0), self.vertex_count - bus_count
+        block_start, order = sort_by_key(targets[used] // _BLOCK_LENGTH, own_count + len(self.edges))
+        indices = block_start, used[order], targets[used[order]] % _BLOCK_LENGTH
+        (kept_variable := np.full(_SLOT_COUNT * own_count, -1))[self._kept_unknown - _SLOT_COUNT * bus_count] = (
+            self._kept
+        )
+        self._layout = _Layout._make([*(each.astype(np.uint32) for each in indices), kept_variable, generators])
         self._proxy_values = np.append(-injection, np.full(len(self._proxied), -1.0))
+
+    def compute_terms(self, constraints: Constraints, z: FloatArray, weight: FloatArray) -> BorderTerms:
+        """``z`` and ``weight`` have an entry per row."""
+        entries, diagonal = [], np.ones(len(self._layout.kept_variable))
+        for unknowns, (family, rows) in zip(
+            self._term_unknowns, constraints.list_families(BorderedFamily), strict=True
+        ):
+            gradient, own = family.gradient, unknowns - _SLOT_COUNT * self._bus_count
+            if len(own) > len(family):
+                scale = np.append(np.ones(len(family)), np.sqrt(family.compute_curvature_weights(z[rows])))
+                gradient, diagonal[own] = gradient * scale.take(family.pattern.entry_term), -1.0
+            entries.append(gradient)
+            diagonal[own[: len(family)]] = -1 / weight[rows]
+        return BorderTerms(np.concatenate([*entries, self._proxy_values]), diagonal)
 
     def fill_matrix(
         self,
+        runner: TaskRunner,
         solver: BlockLDL,
-        constraints: Constraints,
-        z: FloatArray,
-        weight: FloatArray,
+        terms: BorderTerms,
         curvature: FloatArray,
         generators: GeneratorFactors,
         responses: Iterable[Responses],
     ) -> None:
-        """Fill the last vertices and edges of ``solver``. ``z`` and ``weight`` have an entry per row."""
-        own, edges = (
-            solver.diagonal[self._bus_count :],
-            solver.off_diagonal[len(solver.off_diagonal) - len(self.edges) :],
-        )
-        blocks, diagonal = (own.reshape(-1), edges.reshape(-1)), np.ones(_SLOT_COUNT * self.vertex_count)
-        own[:] = edges[:] = 0.0
-        families = zip(self._term_unknowns, self._targets, constraints.list_families(BorderedFamily), strict=True)
-        for unknowns, targets, (family, rows) in families:
-            gradient = family.gradient
-            if len(unknowns) > len(family):
-                scale = np.append(np.ones(len(family)), np.sqrt(family.compute_curvature_weights(z[rows])))
-                gradient, diagonal[unknowns] = gradient * scale[family.pattern.entry_term], -1.0
-            _add_entries(targets, gradient, *blocks)
-            diagonal[unknowns[: len(family)]] = -1 / weight[rows]
-        diagonal[self._kept_unknown] = curvature[self._kept]
-        _add_entries(self._proxy_targets, self._proxy_values, *blocks)
+        """Fill the last vertices and edges of ``solver``."""
+        own = solver.diagonal[self._bus_count :]
+        edges = solver.off_diagonal[len(solver.off_diagonal) - len(self.edges) :]
+        runner.run_tasks(_fill_blocks, self._layout, terms, curvature, generators, own, edges)
         for each in responses:
             # Both triangles of the compliances are listed, and each entry is added to both.
             for variables, offset, value in (
@@ -108,8 +136,7 @@ class Border:
                 first, second = unknowns = self._unknown_of_variable[variables]
                 is_used = (unknowns >= 0).all(axis=0)
                 targets = self._locate_entries(first[is_used] + 2, second[is_used] + offset)
-                _add_entries(targets, value[is_used], *blocks)
-        _complete_own_blocks(diagonal[_SLOT_COUNT * self._bus_count :], generators, self.generators, own)
+                add_symmetric_entries(targets, value[is_used], own, edges)
 
     def fill_right_hand_side(
         self,
@@ -151,38 +178,54 @@ class Border:
 
 
 @compile_in_place
-def _add_entries(targets: IntegerArray, values: FloatArray, own: FloatArray, edges: FloatArray) -> None:
-    """``targets`` are those of ``Border._locate_entries``, or negative."""
+def add_symmetric_entries(targets: IntegerArray, values: FloatArray, own: FloatArray, edges: FloatArray) -> None:
+    """Add each value and its transpose. ``targets`` are those of ``Border._locate_entries``."""
     for entry, target in enumerate(targets):
-        if target >= len(own):
-            edges[target - len(own)] += values[entry]
-        elif target >= 0:
-            own[target] += values[entry]
+        block, row, column = target // _BLOCK_LENGTH, target // _SLOT_COUNT % _SLOT_COUNT, target % _SLOT_COUNT
+        if block >= len(own):
+            edges[block - len(own), row, column] += values[entry]
+        else:
+            own[block, row, column] += values[entry]
+            own[block, column, row] += values[entry]
 
 
-@compile_in_place
-def _complete_own_blocks(
-    diagonal: FloatArray, factors: GeneratorFactors, generators: IntegerArray, own: FloatArray
+@compile_inline
+def _sum_entries(layout: _Layout, entries: FloatArray, block: int, blocks: FloatArray, index: int) -> None:
+    """Overwrite ``blocks[index]`` with the entries of ``block``."""
+    clear_range(blocks, _BLOCK_LENGTH * index, _BLOCK_LENGTH)
+    for entry in range(layout.block_start[block], layout.block_start[block + 1]):
+        keep_loop_rolled()
+        blocks.flat[_BLOCK_LENGTH * index + layout.target[entry]] += entries[layout.source[entry]]
+
+
+@compile_tasks
+def _fill_blocks(
+    task: int,
+    layout: _Layout,
+    terms: BorderTerms,
+    curvature: FloatArray,
+    factors: GeneratorFactors,
+    own: FloatArray,
+    edges: FloatArray,
 ) -> None:
-    """Add to each block its transpose, and then ``diagonal``. The last blocks get the compliances of ``generators``."""
-    proxy_start = len(own) - len(generators)
-    for vertex in range(len(own)):
-        for row in range(_SLOT_COUNT):
-            for column in range(row, _SLOT_COUNT):
-                own[vertex, row, column] = own[vertex, column, row] = (
-                    own[vertex, row, column] + own[vertex, column, row]
-                )
-            if vertex < proxy_start:
-                own[vertex, row, row] += diagonal[_SLOT_COUNT * vertex + row]
-    for index, generator in enumerate(generators):
-        block, compliance, response = (
-            own[proxy_start + index],
-            factors.compliance[generator],
-            factors.q_response[generator],
-        )
-        block[2, 2] -= compliance[0]
-        block[2, 3] = block[3, 2] = block[2, 3] - compliance[0] * response
-        block[3, 3] -= compliance[0] * response**2 + compliance[1]
+    """A vertex's block is its entries plus their transpose, plus its diagonal terms or its generator's compliance."""
+    for edge in select_range(task, len(edges)):
+        _sum_entries(layout, terms.entries, len(own) + edge, edges, edge)
+    proxy_start = len(own) - len(layout.generators)
+    for vertex in select_range(task, len(own)):
+        _sum_entries(layout, terms.entries, vertex, own, vertex)
+        set_block(own, vertex, get_block(own, vertex) + transpose_block(get_block(own, vertex)))
+        if vertex < proxy_start:
+            for slot in range(_SLOT_COUNT):
+                unknown = _SLOT_COUNT * vertex + slot
+                variable = layout.kept_variable[unknown]
+                own[vertex, slot, slot] += curvature[variable] if variable >= 0 else terms.diagonal[unknown]
+        else:
+            generator = mark_nonnegative(layout.generators[vertex - proxy_start])
+            compliance, response = factors.compliance[generator, 0], factors.q_response[generator]
+            own[vertex, 2, 2] -= compliance
+            own[vertex, 2, 3] = own[vertex, 3, 2] = own[vertex, 2, 3] - compliance * response
+            own[vertex, 3, 3] -= compliance * response**2 + factors.compliance[generator, 1]
 
 
 def list_border_patterns(constraints: Constraints) -> list[BorderPattern]:

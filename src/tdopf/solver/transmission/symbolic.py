@@ -64,12 +64,10 @@ def _analyze_graph(vertex_count: int, edge_bytes: bytes) -> FactorPattern:
 
     row_start = np.append(0, block_count.cumsum())
     block_column = _list_block_columns(graph, order, parent, row_start)
-    column_start, rank = _rank_by_key(block_column, vertex_count)
-    column_block = _invert_permutation(rank)
+    column_start, column_block = sort_by_key(block_column, vertex_count)
     first, second = _invert_permutation(order)[edges.T]
     edge_row = np.minimum(first, second)
-    edge_start, rank = _rank_by_key(edge_row, vertex_count)
-    edge_order = _invert_permutation(rank)
+    edge_start, edge_order = sort_by_key(edge_row, vertex_count)
     arrays = {
         "order": order,
         "partition_start": starts[: PARTITION_COUNT + 1],
@@ -84,6 +82,12 @@ def _analyze_graph(vertex_count: int, edge_bytes: bytes) -> FactorPattern:
         "edge_block": _find_blocks(row_start, block_column, edge_row, np.maximum(first, second))[edge_order],
     }
     return FactorPattern(**{name: values.astype(np.uint32) for name, values in arrays.items()})
+
+
+def sort_by_key(keys: IntegerArray, key_count: int) -> tuple[IntegerArray, IntegerArray]:
+    """Return the first position of each key and then the total, and the entries in a stable order of their keys."""
+    start, rank = _rank_by_key(keys, key_count)
+    return start, _invert_permutation(rank)
 
 
 def _order_by_minimum_degree(adjacency: sparse.csr_array) -> IntegerArray:

@@ -1,6 +1,7 @@
 """The families of a network, and their rows as one vector g."""
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 from itertools import accumulate, pairwise, starmap
 from typing import Self, TypeVar, cast
 
@@ -50,7 +51,8 @@ class Constraints:
     def mark_soft_rows(self) -> BoolArray:
         return np.repeat([isinstance(each, SoftFamily) for each in self.families], list(map(len, self.families)))
 
-    def list_equality_rows(self) -> IntegerArray:
+    @cached_property
+    def equality_rows(self) -> IntegerArray:
         return np.concatenate([rows.start + family.list_equality_rows() for family, rows in self])
 
     def compute_keys(self) -> IntegerArray:

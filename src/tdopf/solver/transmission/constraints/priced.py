@@ -6,6 +6,7 @@ from typing import ClassVar, Self
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.transmission.constraints.family import ConstraintFamily, HessianTerms, Multipliers, NetworkState
 from tdopf.solver.transmission.formulation import Formulation
 
@@ -52,14 +53,13 @@ class PricedVariables(ConstraintFamily):
         return self
 
     def subtract_gradient(self, state: NetworkState, weights: FloatArray, result: FloatArray) -> None:
-        lower, upper = weights.reshape(2, -1)
-        result[self.variables] -= lower - upper
+        _add_row_pairs(weights, -1.0, result[self.variables])
 
     def multiply_jacobian(self, state: NetworkState, dx: FloatArray, result: FloatArray) -> None:
-        result.reshape(2, -1)[:] = dx[self.variables], -dx[self.variables]
+        _fill_row_pairs(dx[self.variables], result)
 
     def add_hessian_terms(self, state: NetworkState, z: FloatArray, weight: FloatArray, terms: HessianTerms) -> None:
-        terms.diagonal[self.variables] += weight.reshape(2, -1).sum(axis=0)
+        _add_row_pairs(weight, 1.0, terms.diagonal[self.variables])
 
     def compute_row_ranges(self, model: Formulation) -> FloatArray:
         return np.zeros(len(self))  # ``compute_central_values`` is strictly within the bounds.
@@ -69,3 +69,18 @@ class PricedVariables(ConstraintFamily):
         price = cost_scale * self.price
         gain = np.maximum(price + self.compute_balance_gradient(y), _SMALLEST_MARGIN * price) * self.upper
         return self.upper * 2 * barrier / (gain + 2 * barrier + np.hypot(gain, 2 * barrier))
+
+
+@compile_in_place
+def _add_row_pairs(rows: FloatArray, lower_sign: float, result: FloatArray) -> None:
+    """Add to each variable its upper bound's row, and its lower bound's with ``lower_sign``."""
+    upper = rows[len(result) :]
+    for index in range(len(result)):
+        result[index] += lower_sign * rows[index] + upper[index]
+
+
+@compile_in_place
+def _fill_row_pairs(values: FloatArray, rows: FloatArray) -> None:
+    upper = rows[len(values) :]
+    for index in range(len(values)):
+        rows[index], upper[index] = values[index], -values[index]

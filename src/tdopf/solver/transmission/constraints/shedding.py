@@ -4,9 +4,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.shortage import compute_sheddable_load
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.linalg.compilation import compile_in_place, compile_kernel
+from tdopf.solver.linalg.tasks import TaskRunner, compile_tasks, select_range
 from tdopf.solver.transmission.condensation import GeneratorFactors
 from tdopf.solver.transmission.constraints.family import Elimination, Multipliers, NetworkState
 from tdopf.solver.transmission.constraints.priced import FIRST_PRICED_KEY_BLOCK, PricedVariables
@@ -25,15 +27,15 @@ class LoadShedding(PricedVariables):
         return -self.compute_balance_gradient(np.column_stack([multipliers.active, multipliers.reactive]))
 
     def subtract_injections(self, x: FloatArray, balance: FloatArray) -> None:
-        balance.view(np.complex128)[self.element, 0] -= x[self.variables] * self.direction
+        _subtract_injections(self.element, self.direction, x[self.variables], balance)
 
     def compute_balance_gradient(self, y: FloatArray) -> FloatArray:
-        return -(y[self.element, 0] * self.direction.real + y[self.element, 1] * self.direction.imag)
+        return _compute_balance_gradient(self.element, self.direction, y)
 
     def eliminate_variables(
         self, state: NetworkState, weight: FloatArray, curvature: FloatArray, factors: GeneratorFactors
     ) -> Elimination:
-        return _PriceResponses(self, 1 / curvature[self.variables])
+        return _PriceResponses(state.runner, self.variables, (self.element, self.direction, curvature[self.variables]))
 
     def compute_shed_load(self, network: TransmissionNetwork, x: FloatArray) -> ComplexArray | None:
         """Return ``TransmissionSolution.shed_mva``."""
@@ -50,23 +52,65 @@ def build_load_shedding(network: TransmissionNetwork, price_per_mwh: float, star
     return LoadShedding(start, bus, np.abs(load[bus]), price_per_mwh * network.base_mva * direction.real, direction)
 
 
+_Loads = tuple[IntegerArray, ComplexArray, FloatArray]  # Each variable's bus, direction and curvature.
+
+
+@dataclass(frozen=True)
 class _PriceResponses(Elimination):
-    def __init__(self, shedding: LoadShedding, compliance: FloatArray) -> None:
-        self._shedding, self._compliance = shedding, compliance
+    runner: TaskRunner
+    variables: slice
+    loads: _Loads
 
     def add_matrix_terms(self, diagonal: FloatArray, edge_blocks: FloatArray) -> None:
-        bus, direction = self._shedding.element, self._shedding.direction
-        diagonal[bus, 2, 2] -= self._compliance * direction.real**2
-        diagonal[bus, 2, 3] -= (mutual := self._compliance * direction.real * direction.imag)
-        diagonal[bus, 3, 2] -= mutual
-        diagonal[bus, 3, 3] -= self._compliance * direction.imag**2
+        self.runner.run_tasks(_subtract_compliances, self.loads, diagonal)
 
     def add_terms(self, gradient: FloatArray, right_hand_side: FloatArray) -> None:
-        shedding = self._shedding
-        step = -self._compliance * gradient[shedding.variables]
-        right_hand_side.view(np.complex128)[shedding.element, 1] += step * shedding.direction
+        self.runner.run_tasks(_add_injection_steps, self.loads, gradient[self.variables], right_hand_side)
 
     def expand_solution(self, gradient: FloatArray, solution: FloatArray, dx: FloatArray) -> None:
-        variables = self._shedding.variables
-        force = gradient[variables] + self._shedding.compute_balance_gradient(solution[:, 2:])
-        dx[variables] = -self._compliance * force
+        self.runner.run_tasks(_expand_steps, self.loads, gradient[self.variables], solution, dx[self.variables])
+
+
+@compile_in_place
+def _subtract_injections(buses: IntegerArray, direction: ComplexArray, amount: FloatArray, balance: FloatArray) -> None:
+    for index, bus in enumerate(buses):
+        balance[bus, 0] -= amount[index] * direction[index].real
+        balance[bus, 1] -= amount[index] * direction[index].imag
+
+
+@compile_kernel
+def _compute_balance_gradient(buses: IntegerArray, direction: ComplexArray, y: FloatArray) -> FloatArray:
+    gradient = np.empty(len(buses))
+    for index, bus in enumerate(buses):
+        gradient[index] = -(y[bus, 0] * direction[index].real + y[bus, 1] * direction[index].imag)
+    return gradient
+
+
+@compile_tasks
+def _subtract_compliances(task: int, loads: _Loads, diagonal: FloatArray) -> None:
+    buses, direction, curvature = loads
+    for index in select_range(task, len(buses)):
+        bus, p, q, compliance = buses[index], direction[index].real, direction[index].imag, 1 / curvature[index]
+        diagonal[bus, 2, 2] -= compliance * p**2
+        diagonal[bus, 2, 3] -= compliance * p * q
+        diagonal[bus, 3, 2] -= compliance * p * q
+        diagonal[bus, 3, 3] -= compliance * q**2
+
+
+@compile_tasks
+def _add_injection_steps(task: int, loads: _Loads, gradient: FloatArray, right_hand_side: FloatArray) -> None:
+    buses, direction, curvature = loads
+    for index in select_range(task, len(buses)):
+        step = -gradient[index] / curvature[index]
+        right_hand_side[buses[index], 2] += step * direction[index].real
+        right_hand_side[buses[index], 3] += step * direction[index].imag
+
+
+@compile_tasks
+def _expand_steps(task: int, loads: _Loads, gradient: FloatArray, solution: FloatArray, steps: FloatArray) -> None:
+    buses, direction, curvature = loads
+    for index in select_range(task, len(buses)):
+        price_step = (
+            solution[buses[index], 2] * direction[index].real + solution[buses[index], 3] * direction[index].imag
+        )
+        steps[index] = (price_step - gradient[index]) / curvature[index]

@@ -1,0 +1,47 @@
+# The time of one iteration on hard networks
+
+**Problem.** With 2,400 feeders on 32 cores, an iteration of `case13659_pegase` took 0.15 s in the workers and then 0.07 s in the master. One solve of `case19402_goc` also had 2.4 s of
+serial work outside its iterations.
+
+Unless stated, the figures are CPU times of warm forecasts of the secure day with 200 feeders, seed 20001, in one process and on one thread. Both versions ran at the same time on one core of a
+loaded machine, on which equal work varied by a third between runs.
+
+## Emergency limits that never left the problem
+
+A histogram of the inequalities' values showed that most of them were far from binding. On `case19402_goc`, an EPRI Ckt24 had 11,167 monitored limits and 11,011 emergency limits, of which 229 were within 0.008 pu.
+A cold start monitors every retained voltage, and its large barrier adds the emergency limit of almost each one. An emergency limit was never dropped, and it kept its normal limit monitored, through every restart and warm start of the day.
+Each such feeder also repeated its standalone solves in every START.
+
+An emergency limit now leaves with its normal limit, at a START, a RESTART and in a warm start. On `case13659_pegase`, 50 rounds of steps took 4.6 s instead of 5.7, and the rounding 0.47 s instead of 0.70.
+On the as-found day of `case10192_epigrids`, Ckt24 has 604 monitored limits instead of 4,020, and seven warm forecasts from 12:35 took 127 iterations against 128, at costs within 3 $/h.
+
+**Rejected: dropping distant limits within a run,** whenever a barrier of at most 3e-4 falls. A cold run at 12:30 then took 48 iterations instead of 23, and four forecasts of `case19402_goc` without N-1 took 66 instead of 59.
+The likely cause is that thousands of distant limits outweigh the barrier terms of a free Q, so that dropping them moves the central path.
+
+## The master's serial work
+
+One iteration of `case13659_pegase` had 64 ms of task kernels, which eight threads share, and 29 ms of serial work. It had 6.2 factorizations for 2.8 systems, because half of those had the wrong inertia.
+
+| Change | Serial ms per iteration that it addresses, from a profile |
+|---|---|
+| The border's blocks are filled by tasks, from entries that all regularizations of a system share | 3.9 |
+| A factorization, a solve and the selected inversion are one compiled call each, instead of 22, 3 and 25 | 1.5 |
+| Load shedding and priced variables have kernels | 3.5 |
+| Larger duals reuse the rows' regularization and the gradient without the rows; a convexified system reuses its assembly | 3.5 |
+
+Together, in 50 iterations, the serial time per factorization fell from 6.6 ms to 4.3. The changes were not timed separately.
+
+That figure includes kernels for the terminals of bordered rows, worth 1 ms, which were dropped so that a solve without shed load keeps its bits. With their rounding, `test_secured_prices.py` failed on
+`draw_network(50, 7)`. Its differences of the cost are noise in either version: scaling the loads by 1 + 2e-14 changes them from 10,881 and -5,698 $/MWh to 154 and -24,371, at a price of 40.
+
+## SuperLU outside the iterations
+
+On `case19402_goc`, 1.35 s of one solve were SuperLU, for the causes of shed load, the scarcity prices and the voltage shifts.
+
+| Matrix | SciPy's defaults, ms | A symmetric ordering without supernodes | Factorizations per solve |
+|---|---|---|---|
+| The power flow's Jacobian | 170 | 91 | 2, now 1 |
+| The admittance Laplacian | 59 | 33 | 4, now one for each topology |
+| The susceptances of the buses without a regulator | 27, with that ordering | 23 | 7 |
+
+An ordering computed once would save another 10-25 ms each, and was not built.
