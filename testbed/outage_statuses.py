@@ -35,7 +35,7 @@ def compare_statuses(network: TransmissionNetwork) -> dict[str, Agreement]:
         OutageScreener(point)
         .screen_outages(
             ScreeningQuery(list_outage_indices(network)),
-            lambda batch: states.update(zip(batch.outage.tolist(), batch.voltage_pu.copy(), strict=True)),
+            lambda batch: states.update(zip(batch.outage.tolist(), batch.voltage_pu, strict=True)),
         )
         .outages
     )

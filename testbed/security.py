@@ -28,7 +28,7 @@ class NetworkScreening:
 
     def screen_outages(self, point, query, *, may_be_final):
         self.screening_count += bool(len(query.outages))
-        return OutageScreener(point).screen_outages(query)
+        return OutageScreener(point).screen_outages(replace(query, is_coarse=not may_be_final))
 
 
 def solve_secured(network, policy, warm_start=None, **arguments):
@@ -47,7 +47,7 @@ class SecurityOutcome(NamedTuple):
 def evaluate_security(network, policy, solution):
     """Screen ``solution`` again, without the master's view of its rows."""
     task, rows = NetworkScreening(network, policy), solution.security_rows
-    findings = task.screen_outages(task.create_point(solution), ScreeningQuery(task.outages, 0, 0), may_be_final=False)
+    findings = task.screen_outages(task.create_point(solution), ScreeningQuery(task.outages, 0, 0), may_be_final=True)
     flows, voltages, penalty, unpriced = findings.flows, findings.voltages, 0.0, 0.0
     branch_price, bus_price = np.zeros(len(network.branches.from_index)), np.zeros(2 * len(network.buses.number))
     if rows:
@@ -69,7 +69,7 @@ def solve_reference(network, policy, solution, **options):
     task, phasors = NetworkScreening(network, policy), {}
 
     def keep_states(states):
-        phasors.update(zip(states.outage.tolist(), states.voltage_pu.copy(), strict=True))
+        phasors.update(zip(states.outage.tolist(), states.voltage_pu, strict=True))
 
     OutageScreener(task.create_point(solution)).screen_outages(ScreeningQuery(task.outages), keep_states)
     return solve_secure_opf(network, policy, solution, dict(sorted(phasors.items())), **options)

@@ -33,10 +33,10 @@ class _LanesModel(models.PrimitiveModel):
         super().__init__(manager, lanes_type, ir.VectorType(element, LANE_COUNT))
 
 
-def allocate_lanes(dtype: DTypeLike, *shape: int) -> np.ndarray:
-    """Return zeros of shape ``(*shape, LANE_COUNT)``, aligned to a cache line."""
+def allocate_lanes(dtype: DTypeLike, *shape: int, is_cleared: bool = True) -> np.ndarray:
+    """Return an array of shape ``(*shape, LANE_COUNT)``, aligned to a cache line. With ``is_cleared``, it is zero."""
     size = int(np.prod(shape)) * LANE_COUNT * np.dtype(dtype).itemsize
-    storage = np.zeros(size + _ALIGNMENT_BYTES, np.uint8)
+    storage = (np.zeros if is_cleared else np.empty)(size + _ALIGNMENT_BYTES, np.uint8)
     start = -storage.ctypes.data % _ALIGNMENT_BYTES
     return storage[start : start + size].view(dtype).reshape(*shape, LANE_COUNT)
 
@@ -91,6 +91,18 @@ def store_lanes(_: Any, array: Any, index: Any, value: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         (vector,) = _convert_operands(context, builder, arguments[2:], [value], _LanesType(array.dtype))
         builder.store(vector, _get_pointer(context, builder, signature, arguments), align=4)
+
+    return types.none(array, index, value), generate
+
+
+@intrinsic
+def stream_lanes(_: Any, array: Any, index: Any, value: Any) -> Any:
+    """A non-temporal ``store_lanes``, which does not read its cache line. ``array`` is from ``allocate_lanes``."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        (vector,) = _convert_operands(context, builder, arguments[2:], [value], _LanesType(array.dtype))
+        store = builder.store(vector, _get_pointer(context, builder, signature, arguments), align=_ALIGNMENT_BYTES)
+        store.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
 
     return types.none(array, index, value), generate
 

@@ -175,7 +175,7 @@ def test_outage_that_de_energises_the_network_is_unresolved():
 def test_state_that_is_no_power_flow_is_not_converged(optimum, monkeypatch):
     def check_corrupted_states(check, states, check_states=StateCheck.check_states):
         factor = np.where(states.outage == 2, 0.99, 1)[:, None]
-        check_states(check, OutageStates(states.outage, factor * states.voltage_pu))
+        check_states(check, OutageStates.from_phasors(states.outage, factor * states.voltage_pu))
 
     monkeypatch.setattr(StateCheck, "check_states", check_corrupted_states)
     files = publish_optimum(create_secure_grid(create_network(), rating_scale=10, **OVERLOADED), optimum)

@@ -39,7 +39,7 @@ def solve_states(point, outages=None, **options):
 
     def keep_states(batch):
         assert states.keys().isdisjoint(batch.outage.tolist())
-        states.update(zip(batch.outage.tolist(), batch.voltage_pu.copy(), strict=True))
+        states.update(zip(batch.outage.tolist(), batch.voltage_pu, strict=True))
 
     query = ScreeningQuery(list_outage_indices(point.network) if outages is None else outages)
     return states, screener.screen_outages(query, keep_states), screener.work_counts
@@ -79,7 +79,8 @@ def test_lanes_solve_every_model_feature(variant, monkeypatch):
     states, findings, counts = solve_states(point, **EXACT_LIMITS)
     assert counts["fallbacks"] <= (~findings.outages.is_converged).sum() + len(states) // 10
     check = OutageVerifier(point).start_check(ScreeningQuery(findings.outages.outage))
-    check.check_states(OutageStates(np.array(list(states)), np.array(list(states.values()))))
+    for outage, state in states.items():
+        check.check_states(OutageStates.from_phasors(np.array([outage]), state[None]))
     assert check.get_result().errors_pu.max() < 1e-7
     monkeypatch.setattr(lane_solver.LaneSolver, "solve_cases", lambda *_: iter(()))
     expected_states, expected, _ = solve_states(point, **EXACT_LIMITS)
@@ -106,6 +107,31 @@ def test_findings_and_states_do_not_depend_on_the_shards(monkeypatch):
     assert encode_value(merge_findings(query, parts)) == encode_value(expected)
     for outage, state in solve_states(point, shards[3])[0].items():
         assert np.array_equal(state, expected_states[outage])
+
+
+def test_coarse_query_takes_fewer_steps_and_keeps_the_values_of_watched_pairs():
+    point = solve_public_point("118_ieee")
+    outages = list_outage_indices(point.network)
+    query = ScreeningQuery(outages, -0.3, watched_terminals=np.column_stack([outages[::9], 2 * outages[::9] % 101]))
+    screeners = [OutageScreener(point, ContingencyOptions()) for _ in range(2)]
+    exact, coarse = (each.screen_outages(replace(query, is_coarse=bool(index))) for index, each in enumerate(screeners))
+    assert screeners[1].work_counts["lane_steps"] < 0.8 * screeners[0].work_counts["lane_steps"]
+    assert len(exact.watched_flows.outage) > 20 and encode_value(coarse.watched_flows) == encode_value(
+        exact.watched_flows
+    )
+    assert coarse.flows.power_mva == pytest.approx(exact.flows.power_mva, abs=0.02)
+
+
+def test_first_step_corrects_the_mismatches_of_the_operating_point():
+    """The outage of an idle generator changes nothing, so one step solves it from a slightly unbalanced iterate."""
+    generators = [(1, 400, 200, 20), (2, 50, 0, 1000)]
+    network = build_case([0, 50, 30], generators, [(1, 2, 0.05), (2, 3, 0.05), (1, 3, 0.05)])
+    point = solve_point(update_rows(network, "generators", 1, q_min_mvar=0.0, q_max_mvar=0.0))
+    unbalanced = replace(
+        point, network=update_rows(point.network, "buses", 2, load_mvar=point.network.buses.load_mvar[2] + 0.02)
+    )
+    states, _, counts = solve_states(unbalanced, np.array([4]))
+    assert list(states) == [4] and counts["lane_steps"] == 1
 
 
 def test_candidates_are_the_worst_pairs_of_each_element():

@@ -19,7 +19,7 @@ def screen_states(network):
     point, states = OperatingPoint(network, solve_transmission(network).unpriced_solution), {}
     OutageScreener(point).screen_outages(
         ScreeningQuery(list_outage_indices(network)),
-        lambda batch: states.update(zip(batch.outage.tolist(), batch.voltage_pu.copy(), strict=True)),
+        lambda batch: states.update(zip(batch.outage.tolist(), batch.voltage_pu, strict=True)),
     )
     return point, states
 

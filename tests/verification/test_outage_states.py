@@ -35,14 +35,14 @@ def point():
 def solve_state(point, outage):
     states = []
     OutageScreener(point).screen_outages(
-        ScreeningQuery(np.array([outage])), lambda each: states.append(each.voltage_pu.copy())
+        ScreeningQuery(np.array([outage])), lambda each: states.append(each.voltage_pu)
     )
     return states[0][0]
 
 
 def list_errors(point, outage, voltage_pu):
     check = OutageVerifier(point).start_check(ScreeningQuery(np.array([outage])))
-    check.check_states(OutageStates(np.array([outage]), voltage_pu[None]))
+    check.check_states(OutageStates.from_phasors(np.array([outage]), voltage_pu[None]))
     result = check.get_result()
     is_passed = result.errors_pu[0] <= ERROR_TOLERANCES_PU
     assert result.is_power_flow[0] == is_passed.all() and (is_passed.all() or not len(result.limits))
@@ -142,6 +142,22 @@ def test_wrong_voltage_at_one_bus_is_rejected(point, factor, expected):
     voltage_pu[4] *= factor
     errors = list_errors(point, BRANCH_OUTAGE, voltage_pu)
     assert expected in errors if expected else not errors
+
+
+def test_findings_do_not_depend_on_the_lanes_or_on_the_order_of_buses(point):
+    outages, verifier = np.array([BRANCH_OUTAGE, LEAF_BRANCH]), OutageVerifier(point)
+    states = OutageStates.from_phasors(outages, np.array([solve_state(point, outage) for outage in outages]))
+    order, pairs = np.random.default_rng(0).permutation(states.bus), np.array([[BRANCH_OUTAGE, 3]])
+    voltage_lanes = np.full_like(states.voltage_lanes, np.nan)
+    voltage_lanes[..., [15, 2]] = states.voltage_lanes[order, :, :2]
+    moved = OutageStates(outages, np.array([15, 2]), order, voltage_lanes)
+    expected, actual = (verifier.evaluate_states(each, pairs) for each in (states, moved))
+    assert np.array_equal(moved.voltage_pu, states.voltage_pu) and actual.is_power_flow.all()
+    assert len(expected.limits) and np.array_equal(actual.limits, expected.limits)
+    with pytest.raises(ValueError, match="no permutation"):
+        verifier.evaluate_states(replace(moved, bus=order.clip(1)), pairs)
+    with pytest.raises(ValueError, match="distinct lanes"):
+        verifier.evaluate_states(replace(moved, lane=np.array([2, 2])), pairs)
 
 
 def test_state_of_another_outage_is_rejected(point):

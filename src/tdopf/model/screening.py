@@ -11,6 +11,7 @@ from typing import Self
 
 import numpy as np
 
+from tdopf.lanes import allocate_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 
 _SHARD_SIZE_MIN = 250_000  # Outages times buses: about 10 ms, or a few sweeps of the lanes in a large network.
@@ -46,6 +47,7 @@ class ScreeningQuery:
     # if the outage affects their island.
     watched_terminals: IntegerArray = field(default_factory=_create_empty_pairs)
     watched_buses: IntegerArray = field(default_factory=_create_empty_pairs)
+    is_coarse: bool = False  # Outages without a watched pair are solved only to a tenth of the reactive tolerance.
     # Distinct outage indices, whose margins against a collapse are measured at this fraction of each outage.
     margin_outages: IntegerArray = field(default_factory=_create_empty_indices)
     margin_fraction: float = 1.0
@@ -213,11 +215,30 @@ class ScreeningFindings:
 
 @dataclass(frozen=True, slots=True)
 class OutageStates:
-    """Solved power flows. The arrays are valid only during the call that receives them."""
+    """Solved power flows, one per SIMD lane. The arrays are valid only during the call that receives them."""
 
     outage: IntegerArray
-    # [outage, bus]: the phasor, which is 0 where de-energised. An island that the outage does not affect keeps its own.
-    voltage_pu: ComplexArray
+    lane: IntegerArray  # Of each outage. The other lanes have arbitrary values.
+    bus: IntegerArray  # Every bus once, in an order that keeps neighbours close.
+    # [entry of ``bus``, (real, imaginary), lane]: the phasor, which is 0 where de-energised. An island that the outage
+    # does not affect keeps its own.
+    voltage_lanes: FloatArray
+
+    @classmethod
+    def from_phasors(cls, outage: IntegerArray, voltage_pu: ComplexArray) -> Self:
+        """``voltage_pu`` is [outage, bus], with at most ``LANE_COUNT`` outages."""
+        count, bus_count = voltage_pu.shape
+        voltage_lanes = allocate_lanes(np.float64, bus_count, 2)
+        voltage_lanes[:, 0, :count], voltage_lanes[:, 1, :count] = voltage_pu.real.T, voltage_pu.imag.T
+        return cls(outage, np.arange(count), np.arange(bus_count), voltage_lanes)
+
+    @property
+    def voltage_pu(self) -> ComplexArray:
+        """[outage, bus], as a new array."""
+        voltage_pu = np.empty((len(self.lane), len(self.bus)), complex)
+        for phasors, lane in zip(voltage_pu, self.lane, strict=True):
+            phasors[self.bus] = self.voltage_lanes[..., lane].copy().view(complex)[:, 0]
+        return voltage_pu
 
 
 StateConsumer = Callable[[OutageStates], None]

@@ -60,7 +60,7 @@ class CaseScreening:
         return create_operating_point(self._header, self._network, replace(solution, prices=None, security_rows=None))
 
     def screen_outages(self, point: OperatingPoint, query: ScreeningQuery, *, may_be_final: bool) -> ScreeningFindings:
-        screening = self._pool.screen_outages(point, query, may_be_final)
+        screening = self._pool.screen_outages(point, replace(query, is_coarse=not may_be_final), may_be_final)
         if may_be_final:
             self._last_checked = query, screening
         return screening.findings

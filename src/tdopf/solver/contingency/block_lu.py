@@ -7,10 +7,12 @@ ancestors in the elimination tree; a forward substitution stays on it, and a bac
 from typing import Any, NamedTuple
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
+from numpy.typing import NDArray
 from scipy import sparse
 
-from tdopf.lanes import LANE_COUNT, allocate_lanes, convert_lanes, load_lanes, store_lanes
-from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.lanes import LANE_COUNT, allocate_lanes, convert_lanes, load_lanes, store_lanes, stream_lanes
+from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.contingency.block_pairs import (
     PAIR_LENGTH,
     add_pairs,
@@ -27,9 +29,11 @@ from tdopf.solver.contingency.block_pairs import (
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.transmission.formulation import UnsignedArray
 
+_ROWS_PER_PASS = 512  # Of ``solve_sparse_columns``. With more, their path would leave the L2 cache.
 _NEGLIGIBLE_ENTRY = 1e-15  # Products of smaller entries would be subnormal in float32, which is slow.
 
 Block = tuple[float, float, float, float]
+RowSet = NDArray[np.uint64]  # One bit per row.
 
 
 class BlockPattern(NamedTuple):
@@ -185,16 +189,26 @@ def _fill_selected_inverse(pattern: BlockPattern, factors: BlockMatrix, result: 
         store_pair(diagonal, row, own)
 
 
-@compile_in_place
 def solve_system(pattern: BlockPattern, factors: BlockMatrix, vector: FloatArray) -> None:
     """Overwrite the right-hand side ``vector[row, 2]`` with the solution."""
-    start, column, (diagonal, pairs) = pattern.row_start, pattern.block_column, factors
+    substitute_forward(pattern, factors, vector)
+    substitute_backward(pattern, factors, vector)
+
+
+@compile_in_place
+def substitute_forward(pattern: BlockPattern, factors: BlockMatrix, vector: FloatArray) -> None:
+    start, column, pairs = pattern.row_start, pattern.block_column, factors.off_diagonal
     for row in range(len(vector)):
         top, bottom = vector[row, 0], vector[row, 1]
         for block in range(start[row], start[row + 1]):
             keep_loop_rolled()
             vector[column[block], 0] -= pairs[block, 4] * top + pairs[block, 6] * bottom
             vector[column[block], 1] -= pairs[block, 5] * top + pairs[block, 7] * bottom
+
+
+@compile_in_place
+def substitute_backward(pattern: BlockPattern, factors: BlockMatrix, vector: FloatArray) -> None:
+    start, column, (diagonal, pairs) = pattern.row_start, pattern.block_column, factors
     for row in range(len(vector) - 1, -1, -1):
         a, b, c, d = _get_block(diagonal, row)
         first, second = a * vector[row, 0] + b * vector[row, 1], c * vector[row, 0] + d * vector[row, 1]
@@ -246,9 +260,9 @@ def subtract_row_terms(
 
 
 @compile_inline
-def substitute_row_backward(factors: LaneFactors, row: Any, source: Any, solution: Any) -> tuple[Any, Any]:
-    """Store and return one row of ``solution``. ``source`` has been substituted forward."""
-    top, bottom, pattern = load_lanes(source, 2 * row), load_lanes(source, 2 * row + 1), factors.pattern
+def substitute_row_backward(factors: LaneFactors, row: Any, top: Any, bottom: Any, solution: Any) -> tuple[Any, Any]:
+    """Store and return one row of ``solution``. ``(top, bottom)`` is that row after the forward substitution."""
+    pattern = factors.pattern
     a, b, c, d = _get_block(factors.inverse, row)
     first, second = subtract_row_terms(
         a * top + b * bottom,
@@ -267,7 +281,8 @@ def substitute_row_backward(factors: LaneFactors, row: Any, source: Any, solutio
 @compile_subroutine
 def substitute_path_backward(factors: LaneFactors, path: UnsignedArray, source: Any, solution: Any) -> None:
     for position in range(len(path) - 1, -1, -1):
-        substitute_row_backward(factors, path[position], source, solution)
+        row = path[position]
+        substitute_row_backward(factors, row, load_lanes(source, 2 * row), load_lanes(source, 2 * row + 1), solution)
 
 
 @compile_subroutine
@@ -290,38 +305,58 @@ def clear_rows(rows: UnsignedArray, vector: Any) -> None:
         store_lanes(vector, 2 * row + 1, 0.0)
 
 
+def allocate_row_set(row_count: int) -> RowSet:
+    return np.zeros(-(-row_count // 64), np.uint64)
+
+
+@compile_inline
+def mark_path(pattern: BlockPattern, start: Any, marked: RowSet) -> None:
+    """Add the row ``start`` and its ancestors to ``marked``."""
+    row = np.uint32(start)
+    while not (marked[row >> 6] >> np.uint64(row & 63)) & np.uint64(1):
+        marked[row >> 6] |= np.uint64(1) << np.uint64(row & 63)
+        if pattern.row_start[row] < pattern.row_start[row + 1]:
+            row = pattern.block_column[pattern.row_start[row]]
+
+
 @compile_in_place
-def fill_path(pattern: BlockPattern, rows: IntegerArray, is_marked: BoolArray, path: UnsignedArray) -> int:
-    """Write the path of ``rows`` into ``path``, and return its length. ``is_marked`` is false before and afterwards."""
-    for start in rows:
-        row = start
-        while not is_marked[row]:
-            is_marked[row] = True
-            if pattern.row_start[row] < pattern.row_start[row + 1]:
-                row = pattern.block_column[pattern.row_start[row]]
+def fill_path(pattern: BlockPattern, rows: IntegerArray, marked: RowSet, path: UnsignedArray) -> int:
+    """Write the path of ``rows`` and of ``marked`` into ``path``, and return its length. ``marked`` becomes empty."""
+    for row in rows:
+        mark_path(pattern, row, marked)
     length = 0
-    for row in range(len(is_marked)):
-        if is_marked[row]:
-            path[length], is_marked[row] = row, False
+    for index in range(len(marked)):
+        word, marked[index] = marked[index], 0
+        while word:
+            path[length], word = 64 * index + np.int64(trailing_zeros(word)), word & (word - np.uint64(1))
             length += 1
     return length
 
 
 def list_path(pattern: BlockPattern, rows: IntegerArray) -> UnsignedArray:
     path = np.empty(len(pattern.row_start) - 1, np.uint32)
-    return path[: fill_path(pattern, rows, np.zeros(len(path), bool), path)]
+    return path[: fill_path(pattern, rows, allocate_row_set(len(path)), path)]
 
 
-def solve_sparse_columns(factors: LaneFactors, columns: sparse.csc_array, rows: IntegerArray) -> np.ndarray:
-    """Return [row, 2, column]: ``rows`` of the solutions. Columns of zeros pad the last axis to whole vectors."""
-    dtype, row_count = factors.inverse.dtype, len(factors.inverse)
-    result = allocate_lanes(dtype, len(rows), 2, -(-columns.shape[1] // LANE_COUNT))
+def solve_sparse_columns(
+    factors: LaneFactors, columns: sparse.csc_array, rows: IntegerArray, first_axis: int = 0
+) -> np.ndarray:
+    """Return [row, axis from ``first_axis``, column]: ``rows`` of the solutions, with columns of zeros as padding."""
+    dtype, row_count, group_count = factors.inverse.dtype, len(factors.inverse), -(-columns.shape[1] // LANE_COUNT)
+    result = allocate_lanes(dtype, len(rows), 2 - first_axis, group_count, is_cleared=False)
     unknown = columns.indices.astype(np.int64)
     entries = columns.indptr.astype(np.int64), unknown >> 1, unknown & 1, columns.data
-    vectors = allocate_lanes(dtype, row_count, 2), allocate_lanes(dtype, row_count, 2)
-    work = np.zeros(row_count, bool), np.empty(row_count, np.uint32)
-    _solve_columns(factors, *entries, rows, list_path(factors.pattern, rows), *vectors, *work, result)
-    return result.reshape(len(rows), 2, result.shape[2] * LANE_COUNT)
+    vectors = allocate_lanes(dtype, row_count, 2), allocate_lanes(dtype, row_count, 2, is_cleared=False)
+    work = allocate_row_set(row_count), np.empty(row_count, np.uint32)
+    # Each pass repeats the forward substitutions, which repays only if the factors are small beside the result.
+    pass_count = len(rows) // _ROWS_PER_PASS if len(rows) * group_count > len(factors.upper) else 1
+    size = -(-len(rows) // max(pass_count, 1))
+    for start in range(0, len(rows), size or 1):
+        part = slice(start, start + size)
+        _solve_columns(
+            factors, *entries, rows[part], list_path(factors.pattern, rows[part]), *vectors, *work, result[part]
+        )
+    return result.reshape(len(rows), 2 - first_axis, group_count * LANE_COUNT)
 
 
 @compile_in_place
@@ -335,19 +370,22 @@ def _solve_columns(
     result_path: UnsignedArray,
     vector: np.ndarray,
     solution: np.ndarray,
-    is_marked: BoolArray,
+    marked: RowSet,
     path: UnsignedArray,
     result: np.ndarray,
 ) -> None:
-    group_count = result.shape[2]
+    _, axis_count, group_count, _ = result.shape
     for group in range(group_count):
         first, stop = group * LANE_COUNT, min((group + 1) * LANE_COUNT, len(entry_start) - 1)
         for column in range(first, stop):
             for entry in range(entry_start[column], entry_start[column + 1]):
                 vector[entry_row[entry], entry_axis[entry], column - first] += entry_value[entry]
-        length = fill_path(factors.pattern, entry_row[entry_start[first] : entry_start[stop]], is_marked, path)
+        length = fill_path(factors.pattern, entry_row[entry_start[first] : entry_start[stop]], marked, path)
         substitute_path_forward(factors, path[:length], vector)
         substitute_path_backward(factors, result_path, vector, solution)
         clear_rows(path[:length], vector)
-        for index in range(2 * len(rows)):
-            store_lanes(result, index * group_count + group, load_lanes(solution, 2 * rows[index >> 1] + (index & 1)))
+        for index, row in enumerate(rows):
+            for axis in range(axis_count):
+                keep_loop_rolled()
+                values = load_lanes(solution, 2 * row + 2 - axis_count + axis)
+                stream_lanes(result, (index * axis_count + axis) * group_count + group, values)

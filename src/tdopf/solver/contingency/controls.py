@@ -10,7 +10,18 @@ import numpy as np
 
 from tdopf.lanes import LANE_COUNT, compare_greater, load_lanes, store_lanes
 from tdopf.solver.contingency.dense_lu import append_border, solve_dense_system
-from tdopf.solver.contingency.lane_state import CONVERGED, FAILED, RUNNING, STARTING, LaneCases, LaneControls, LaneState
+from tdopf.solver.contingency.lane_state import (
+    CONVERGED,
+    FAILED,
+    RUNNING,
+    STARTING,
+    LaneCases,
+    LaneControls,
+    LaneState,
+    LaneVectors,
+    get_limit_lane,
+    get_limits,
+)
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 
 _STEP_LIMIT = 40
@@ -22,7 +33,6 @@ NEVER_RETURNS = -1  # The ``return_count`` of a site that is lost or has no rang
 class LaneSettings(NamedTuple):
     """See ``ContingencyOptions``."""
 
-    mismatch_tolerance_pu: float
     divergence_mismatch_pu: float
     switching_mismatch_pu: float
     reactive_tolerance_pu: float
@@ -36,13 +46,15 @@ def limit_site(state: LaneState, lane: int, site: Any, side: Any) -> None:
     controls.side[lane, site], controls.limited[lane, controls.limited_count[lane]] = side, site
     controls.limited_count[lane] += 1
     state.vectors.limited_bits[site] |= 1 << lane
+    state.vectors.setpoint[site, lane] = 0.0
 
 
 @compile_inline
 def _get_active_limit(cases: LaneCases, controls: LaneControls, lane: int, site: Any) -> float:
+    lowest, highest = get_limits(cases, lane, site)
     if controls.return_count[lane, site] == NEVER_RETURNS:
-        return (cases.limits[lane, 0, site] + cases.limits[lane, 1, site]) / 2
-    return cases.limits[lane, int(controls.side[lane, site] > 0), site]
+        return (lowest + highest) / 2
+    return highest if controls.side[lane, site] > 0 else lowest
 
 
 @compile_inline
@@ -54,13 +66,14 @@ def _get_derivative(controls: LaneControls, lane: int, site: Any, moved_site: An
 
 
 @compile_subroutine
-def _move_setpoints(controls: LaneControls, setpoint_step: Any, lane: int, sites: Any) -> None:
+def _move_setpoints(controls: LaneControls, vectors: LaneVectors, lane: int, sites: Any) -> None:
     """Add ``limited_step`` to the setpoints of ``sites``, and predict the change of Q."""
     intact, change, panel_count = controls.intact, controls.demand_change, len(controls.demand_change) // LANE_COUNT
     first = second = third = fourth = np.float32(0)
     for index, site in enumerate(sites):
         step, by_setpoint = controls.limited_step[index], controls.port_by_setpoint
-        setpoint_step[site, lane] += step
+        vectors.setpoint_step[site, lane] += step
+        vectors.is_moved[site] = True
         first, second = first + by_setpoint[lane, 0, site] * step, second + by_setpoint[lane, 1, site] * step
         third, fourth = third + by_setpoint[lane, 2, site] * step, fourth + by_setpoint[lane, 3, site] * step
         for entry in range(intact.panel_start[site], intact.panel_start[site + 1]):
@@ -97,12 +110,13 @@ def _switch_modes(state: LaneState, settings: LaneSettings, lane: int, is_solved
             kept_count += 1
     controls.limited_count[lane] = kept_count
     if released_count:
-        _move_setpoints(controls, vectors.setpoint_step, lane, controls.released[:released_count])
+        _move_setpoints(controls, vectors, lane, controls.released[:released_count])
     panel_count, tolerance = len(controls.demand) // LANE_COUNT, settings.reactive_tolerance_pu
     for panel in range(panel_count):
         demand = load_lanes(controls.demand, panel) + load_lanes(controls.demand_change, panel)
-        below = compare_greater(load_lanes(cases.limits, 2 * lane * panel_count + panel), demand + tolerance)
-        above = compare_greater(demand - tolerance, load_lanes(cases.limits, (2 * lane + 1) * panel_count + panel))
+        lowest = 2 * get_limit_lane(cases, lane, panel) * panel_count + panel
+        below = compare_greater(load_lanes(cases.limits, lowest), demand + tolerance)
+        above = compare_greater(demand - tolerance, load_lanes(cases.limits, lowest + panel_count))
         for offset in range(LANE_COUNT if below | above else 0):
             keep_loop_rolled()
             if ((below | above) >> offset) & 1 and controls.side[lane, panel * LANE_COUNT + offset] == 0:
@@ -129,7 +143,7 @@ def _move_to_limits(state: LaneState, lane: int) -> None:
         error = _get_active_limit(cases, controls, lane, site) - controls.demand[site]
         controls.limited_step[index] = error - controls.demand_change[site]
     solve_dense_system(factors, lane, len(limited), controls.limited_step)
-    _move_setpoints(controls, vectors.setpoint_step, lane, limited)
+    _move_setpoints(controls, vectors, lane, limited)
     for site in limited:  # The prediction omits small derivatives, but the solution does not.
         controls.demand_change[site] = _get_active_limit(cases, controls, lane, site) - controls.demand[site]
 
@@ -160,7 +174,8 @@ def _is_stable(cases: LaneCases, controls: LaneControls, lane: int) -> bool:
             return False
     for site in range(controls.side.shape[1]):
         is_holding = controls.side[lane, site] == 0 and controls.return_count[lane, site] != NEVER_RETURNS
-        if is_holding and cases.limits[lane, 0, site] <= controls.demand[site] <= cases.limits[lane, 1, site]:
+        lowest, highest = get_limits(cases, lane, site)
+        if is_holding and lowest <= controls.demand[site] <= highest:
             return True
     return False
 
@@ -182,7 +197,7 @@ def update_controls(state: LaneState, settings: LaneSettings) -> None:
             error = max(error, abs(controls.demand[site] - _get_active_limit(cases, controls, lane, site)))
         if not mismatch < settings.divergence_mismatch_pu:
             cases.status[lane] = FAILED
-        elif error < settings.mismatch_tolerance_pu and not _switch_modes(state, settings, lane, True):
+        elif error < cases.mismatch_tolerance_pu[lane] and not _switch_modes(state, settings, lane, True):
             cases.status[lane] = CONVERGED if _is_stable(cases, controls, lane) else FAILED
         elif cases.iteration_count[lane] >= _STEP_LIMIT:
             cases.status[lane] = FAILED

@@ -39,6 +39,7 @@ class _Selection(NamedTuple):
     branch: IntegerArray  # Per terminal.
     watch_range: IntegerArray  # [case, (start, stop)], in ``watched``.
     watched: IntegerArray  # [pair, (row, monitor)]
+    has_thresholds: bool  # Otherwise only the watched pairs are collected.
     flagged: IntegerArray  # A work array: [monitor, (the lanes beyond a threshold, row, monitor)]
 
 
@@ -69,6 +70,9 @@ class FindingsCollector:
             branch=graph.terminal >> 1,
             watch_range=watch_range,
             watched=watched[:, 1:].copy(),
+            has_thresholds=bool(
+                query.candidate_count or min(query.listed_overload, query.listed_voltage_excess_pu) < np.inf
+            ),
             flagged=np.empty((len(graph.terminal) + len(graph.bus), 3), np.int64),
         )
         capacity = LANE_COUNT * (len(graph.terminal) + len(graph.bus)) + len(watched)
@@ -199,7 +203,7 @@ def _collect_rows(
         for pair in range(selection.watch_range[cases[index], 0], selection.watch_range[cases[index], 1]):
             row, monitor = selection.watched[pair, 0], selection.watched[pair, 1]
             count = _add_rows(network, selection, voltage, lanes, cases, rows, count, 1 << lane, row, monitor, 1)
-    for index in range(_flag_monitors(network, selection, voltage, lane_bits)):
+    for index in range(_flag_monitors(network, selection, voltage, lane_bits) if selection.has_thresholds else 0):
         bits, row, monitor = selection.flagged[index, 0], selection.flagged[index, 1], selection.flagged[index, 2]
         count = _add_rows(network, selection, voltage, lanes, cases, rows, count, bits, row, monitor, 0)
     return count

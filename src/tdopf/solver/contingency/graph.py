@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
@@ -15,6 +16,18 @@ from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.symbolic import analyze_graph
 
 _CACHED_GRAPH_COUNT = 8
+CHUNK_ROW_COUNT = 128  # Of a sweep. Their lanes and coefficients stay in the L2 cache.
+
+
+class SweepOrder(NamedTuple):
+    """A sweep visits chunks of rows from the last to the first. A row is *complete* once it has visited its subtree."""
+
+    complete_start: UnsignedArray  # The first index in ``complete_row`` of each chunk, in the order of the visits.
+    complete_row: UnsignedArray  # The rows that become complete with each chunk, ascending. The slack's row follows.
+    # The pattern's column of each of those, without the blocks of the slack's row that are zero.
+    column_start: UnsignedArray
+    column_row: UnsignedArray
+    column_block: UnsignedArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +38,7 @@ class IslandGraph:
     anchor_row: int  # Its angle is fixed. No bridge separates it from more than half of the island.
     pattern: BlockPattern
     block_keys: IntegerArray
+    sweep_order: SweepOrder
     terminal: IntegerArray  # The network's terminals in the island, sorted by row.
     terminal_start: UnsignedArray  # Each row's first index in ``terminal``.
     near_row: IntegerArray  # Per entry of ``terminal``.
@@ -35,7 +49,7 @@ class IslandGraph:
     branch_terminals: IntegerArray  # [entry of ``branch``, end]: the index in ``terminal``.
     branch_rows: IntegerArray
     row_of_bus: IntegerArray  # Per bus of the network; -1 outside the island.
-    other_buses: IntegerArray  # Those outside it.
+    bus_order: IntegerArray  # ``bus``, and then the buses outside the island.
 
     def find_blocks(self, first_row: IntegerArray, second_row: IntegerArray) -> IntegerArray:
         """Return the pattern's block for each pair of adjacent rows, and any block for two equal rows."""
@@ -85,11 +99,13 @@ class NetworkGraph:
         local_terminal[terminal] = np.arange(len(terminal))
         branch = terminal[terminal & 1 == 0] >> 1
         branch_terminals = local_terminal[2 * branch[:, None] + np.arange(2)]
+        pattern, anchor_row = _build_pattern(count + 1, keys), int(source_rows[-1])
         return IslandGraph(
             bus=buses,
-            anchor_row=int(source_rows[-1]),
-            pattern=_build_pattern(count + 1, keys),
+            anchor_row=anchor_row,
+            pattern=pattern,
             block_keys=keys,
+            sweep_order=_order_sweep(pattern, anchor_row),
             terminal=terminal,
             terminal_start=np.searchsorted(near_row, np.arange(count + 1)).astype(np.uint32),
             near_row=near_row,
@@ -100,7 +116,7 @@ class NetworkGraph:
             branch_terminals=branch_terminals,
             branch_rows=near_row[branch_terminals],
             row_of_bus=row_of_bus,
-            other_buses=np.flatnonzero(row_of_bus < 0),
+            bus_order=np.append(buses, np.flatnonzero(row_of_bus < 0)),
         )
 
 
@@ -145,6 +161,24 @@ def _build_pattern(row_count: int, keys: IntegerArray) -> BlockPattern:
     column_start = np.searchsorted(column[by_column], boundaries)
     arrays = np.searchsorted(row, boundaries), column, column_start, row[by_column], by_column
     return BlockPattern(*(array.astype(np.uint32) for array in arrays))
+
+
+def _order_sweep(pattern: BlockPattern, anchor_row: int) -> SweepOrder:
+    count = len(pattern.row_start) - 2  # Without the slack's row. Every other row has a parent.
+    first_descendant = list(range(count + 1))
+    for row, parent in enumerate(pattern.block_column[pattern.row_start[:count]].tolist()):
+        first_descendant[parent] = min(first_descendant[parent], first_descendant[row])
+    chunk_count = -(-count // CHUNK_ROW_COUNT)
+    visit = np.append(chunk_count - 1 - np.array(first_descendant[:count]) // CHUNK_ROW_COUNT, chunk_count)
+    complete_row = np.argsort(visit, kind="stable")
+    complete_start = np.searchsorted(visit[complete_row], np.arange(chunk_count + 1))
+    is_kept = np.isin(pattern.column_row, list_path(pattern, np.array([anchor_row])))
+    is_kept[: pattern.column_start[count]] = True
+    position = np.argsort(complete_row).repeat(np.diff(pattern.column_start))[is_kept]
+    entries = np.flatnonzero(is_kept)[np.argsort(position, kind="stable")]
+    column_start = np.append(0, np.bincount(position, minlength=count + 1).cumsum())
+    arrays = complete_start, complete_row, column_start, pattern.column_row[entries], pattern.column_block[entries]
+    return SweepOrder(*(array.astype(np.uint32) for array in arrays))
 
 
 def _find_blocks(keys: IntegerArray, row_count: int, first: IntegerArray, second: IntegerArray) -> IntegerArray:

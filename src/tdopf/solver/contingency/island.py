@@ -60,7 +60,8 @@ class Island:
         own, mutual = model.self_admittance[graph.terminal], model.mutual_admittance[graph.terminal]
         self.shunt, load = model.shunt[graph.bus], model.load[graph.bus]
         self._shunt_power, bus_admittance = self.shunt * magnitude**2, self._sum_by_row(own) + self.shunt
-        demand = (
+        # Per row: what its sources must supply.
+        self.demand = demand = (
             voltage * self._sum_by_row(mutual * voltage.conj()[graph.far_row]) + bus_admittance * magnitude**2 + load
         )
         self.source_rows = np.flatnonzero(builder.sources.in_service & (builder.source_island == label))

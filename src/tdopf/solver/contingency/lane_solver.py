@@ -1,4 +1,7 @@
-"""Solves the cases of one island in SIMD lanes. A lane takes the next case as soon as it has finished one."""
+"""Solves the cases of one island in SIMD lanes.
+
+Lanes that have finished wait until most have. Their states are then examined in one pass, and they take the next cases.
+"""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -7,13 +10,15 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from tdopf.lanes import LANE_COUNT, convert_lanes, load_lanes, store_lanes
+from tdopf.lanes import LANE_COUNT, compare_greater, convert_lanes, load_lanes, store_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray, expand_counts
 from tdopf.solver.contingency.block_lu import (
     LaneFactors,
     convert_to_single,
     get_lane_factors,
     solve_sparse_columns,
+    substitute_backward,
+    substitute_forward,
     transpose_factors,
 )
 from tdopf.solver.contingency.cases import Cases
@@ -36,6 +41,7 @@ from tdopf.solver.contingency.lane_state import (
     IntactSensitivities,
     LaneState,
     allocate_lane_state,
+    get_limits,
 )
 from tdopf.solver.contingency.sites import (
     SiteTable,
@@ -44,29 +50,33 @@ from tdopf.solver.contingency.sites import (
     reset_sites,
     sum_site,
     sum_weights,
-    update_varying_sites,
 )
-from tdopf.solver.contingency.sweep import evaluate_mismatches, take_step
+from tdopf.solver.contingency.sweep import SweepFactors, run_sweep
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.options import ContingencyOptions
+from tdopf.solver.transmission.formulation import UnsignedArray
 
 _QUEUE_LENGTH = 512  # Cases whose sensitivities are held at once: about 16 bytes for each case and controlled site.
+_FINISHED_LANE_COUNT_MIN = 12  # At which the finished lanes are examined and refilled.
+_NEGLIGIBLE_MISMATCH_PU = 1e-12  # Of the operating point. Smaller ones would become subnormal in float32.
 _SIGNIFICANT_DERIVATIVE = 1e-4  # Relative to a site's own dQ/dV. Smaller ones do not predict which sites reach a limit.
 
 
 class FinishedLanes(NamedTuple):
-    """Its arrays are valid until the next step."""
+    """Its arrays are valid until the next step. The caller may overwrite the voltages of ``lanes``."""
 
     lanes: IntegerArray  # Those that have converged.
     cases: IntegerArray
     slack_pu: FloatArray
-    voltage: FloatArray  # [row, (real, imaginary), lane]
+    voltage: FloatArray  # [entry of ``IslandGraph.bus_order``, (real, imaginary), lane]
 
 
 class _Queue(NamedTuple):
     """The next cases. See ``Cases`` and ``LaneCases``."""
 
+    order: IntegerArray  # In which the lanes take them.
     case: IntegerArray
+    mismatch_tolerance_pu: FloatArray
     lost_range: IntegerArray
     port_row: IntegerArray
     port_site: IndexArray
@@ -93,41 +103,63 @@ class LaneSolver:
         )
         self._factors = convert_to_single(get_lane_factors(pattern, island.factors))
         self._transposed = transpose_factors(self._factors)
-        self._lower_by_column = self._factors.lower.take(pattern.column_block, axis=0).take([0, 2, 1, 3], axis=1)
         self._demand_columns = island.list_demand_gradients()
         entries = np.ones(len(rows)), 2 * rows + 1, np.arange(len(rows) + 1)
         self._setpoint_columns = sparse.csc_array(entries, self._demand_columns.shape)
         self._intact = _compute_intact_sensitivities(self._transposed, self._demand_columns, rows)
         self._sites = build_site_table(island)
-        self._work_counts = work_counts
+        self._work_counts, order = work_counts, island.graph.sweep_order
+        base_step, self._base_demand = self._correct_operating_point()
+        lower_by_column = self._factors.lower.take(order.column_block, axis=0).take([0, 2, 1, 3], axis=1)
+        self._sweep = SweepFactors(self._factors, order, lower_by_column, base_step)
 
-    def solve_cases(self, cases: Cases, indices: IntegerArray) -> Iterator[FinishedLanes]:
-        """Yield those of the cases ``indices`` that converge. None of them may be inverted."""
-        network, sources = self._island.network, self._island.sources
-        vectors, lanes, _ = state = allocate_lane_state(self._island, self._intact)
+    def solve_cases(
+        self, cases: Cases, indices: IntegerArray, tolerance_pu: FloatArray
+    ) -> Iterator[FinishedLanes | None]:
+        """Yield those of the cases ``indices`` that converge, or None, after each sweep. None of them may be inverted.
+
+        ``tolerance_pu`` is the largest mismatch of each of ``cases``.
+        """
+        network, sources = self._island.network, self._island.sources._replace(base_demand=self._base_demand)
+        vectors, lanes, _ = state = allocate_lane_state(self._island, self._intact, self._sites.intact_limits)
         # Neighbours in the elimination order share most of their paths.
         indices = indices[np.argsort(self._island.graph.row_of_bus[cases.port_bus[indices]].min(axis=1), kind="stable")]
-        starts = range(0, len(indices), _QUEUE_LENGTH)
-        queues = (self._build_queue(cases, indices[start : start + _QUEUE_LENGTH]) for start in starts)
-        queue, position = next(queues), 0
-        while True:
-            position = _start_cases(sources, self._sites, queue, position, state, self._settings)
-            if position == len(queue.case) and (following := next(queues, None)):
-                queue, position = following, 0
+        parts = np.array_split(indices, -(-len(indices) // _QUEUE_LENGTH))
+        queues = (self._build_queue(cases, part, tolerance_pu[part]) for part in parts)
+        queue, position, waiting_count = next(queues), 0, len(indices)
+        while waiting_count:
+            stop = _start_cases(sources, self._sites, queue, position, state, self._settings)
+            position, waiting_count = stop, waiting_count - (stop - position)
+            if position == len(queue.case) and waiting_count:
+                queue, position = next(queues), 0
                 continue
-            if not (active_count := np.count_nonzero(lanes.status)):
-                return
-            take_step(network, self._factors, self._lower_by_column, vectors, lanes)
-            if len(self._sites.varying_sites):
-                update_varying_sites(self._sites, vectors, lanes)
-            evaluate_mismatches(network, vectors, lanes)
-            update_controls(state, self._settings)
-            self._work_counts["sweeps"] += 1
-            self._work_counts["lane_steps"] += int(active_count)
+            largest_active_count = LANE_COUNT - _FINISHED_LANE_COUNT_MIN if waiting_count else 0
+            while (
+                active_count := np.count_nonzero((lanes.status == STARTING) | (lanes.status == RUNNING))
+            ) > largest_active_count:
+                run_sweep(network, self._sites, self._sweep, vectors, lanes)
+                update_controls(state, self._settings)
+                self._work_counts.update(sweeps=1, lane_steps=int(active_count))
+                yield None
             if len(converged := np.flatnonzero(lanes.status == CONVERGED)):
                 yield FinishedLanes(converged, lanes.case[converged], vectors.slack[converged], vectors.voltage)
 
-    def _build_queue(self, cases: Cases, indices: IntegerArray) -> _Queue:
+    def _correct_operating_point(self) -> tuple[SingleArray, FloatArray]:
+        """Return ``SweepFactors.base_step``, and the controlled sites' Q after that step.
+
+        An iterate that has not converged has mismatches, for which every case would otherwise need a further step.
+        """
+        island, sites, pattern = self._island, self._sites, self._island.graph.pattern
+        vector = np.append(-island.demand, 0j).view(float).reshape(-1, 2)
+        vector[sites.row] += sites.intact_sums[:, ::3]
+        vector[np.append(island.controlled_rows, sites.row[sites.varying_sites]), 1] = 0.0
+        vector[np.abs(vector) < _NEGLIGIBLE_MISMATCH_PU] = 0.0
+        substitute_forward(pattern, island.factors, vector)
+        base_step = vector.astype(np.float32)
+        substitute_backward(pattern, island.factors, vector)
+        return base_step, island.sources.base_demand + vector.ravel() @ self._demand_columns
+
+    def _build_queue(self, cases: Cases, indices: IntegerArray, tolerance_pu: FloatArray) -> _Queue:
         island, sources, changes = self._island, self._island.sources, list_port_changes(self._island, cases, indices)
         counts = cases.change_start[indices + 1] - cases.change_start[indices]
         owner, offset = expand_counts(counts)
@@ -153,7 +185,11 @@ class LaneSolver:
         own_demand = removed[:, 1::2] + removed[:, 1::2, :4] @ changes.inverse @ gain
 
         rows, port_index = np.unique(changes.row, return_inverse=True)
+        # The lanes wait less if their cases need equally many steps. Those grow with the size of the first one.
+        step_size = np.abs(power).max(axis=1) * np.abs(changes.inverse @ gain[..., 4:]).max(axis=(1, 2))
         return _Queue(
+            order=np.argsort(-np.floor(np.log10(step_size + _NEGLIGIBLE_MISMATCH_PU)), kind="stable"),
+            mismatch_tolerance_pu=tolerance_pu,
             case=indices,
             lost_range=cases.lost_range[indices],
             port_row=changes.row,
@@ -177,11 +213,22 @@ class LaneSolver:
 def _compute_intact_sensitivities(
     transposed: LaneFactors, demand_columns: sparse.csc_array, rows: IntegerArray
 ) -> IntactSensitivities:
-    matrix = solve_sparse_columns(transposed, demand_columns, rows)[:, 1].copy()
-    is_significant = np.abs(matrix) > _SIGNIFICANT_DERIVATIVE * np.abs(matrix.diagonal()[:, None])
-    site, panel = np.nonzero(np.packbits(is_significant, axis=1).view(f"u{LANE_COUNT // 8}"))
-    start = np.searchsorted(site, np.arange(len(rows) + 1))
-    return IntactSensitivities(matrix, start.astype(np.uint32), panel.astype(np.uint32))
+    matrix = solve_sparse_columns(transposed, demand_columns, rows, first_axis=1)[:, 0]
+    start, panels = np.zeros(len(rows) + 1, np.uint32), np.empty(matrix.size // LANE_COUNT, np.uint32)
+    _list_significant_panels(matrix, start, panels)
+    return IntactSensitivities(matrix, start, panels[: start[-1]])
+
+
+@compile_in_place
+def _list_significant_panels(matrix: SingleArray, start: UnsignedArray, panels: UnsignedArray) -> None:
+    count, panel_count = 0, matrix.shape[1] // LANE_COUNT
+    for site in range(len(matrix)):
+        threshold = _SIGNIFICANT_DERIVATIVE * abs(matrix[site, site])
+        for panel in range(panel_count):
+            derivatives = load_lanes(matrix, site * panel_count + panel)
+            panels[count] = panel
+            count += (compare_greater(derivatives, threshold) | compare_greater(-threshold, derivatives)) != 0
+        start[site + 1] = count
 
 
 @compile_in_place
@@ -194,16 +241,18 @@ def _start_cases(
         if cases.status[lane] != RUNNING and cases.status[lane] != STARTING:
             cases.status[lane], lane_bits = IDLE, lane_bits | 1 << lane
             if stop < len(queue.case):
-                downward_bits, stop = downward_bits | queue.direction[stop] << lane, stop + 1
-    reset_sites(sites, state.vectors, lane_bits, downward_bits)
+                downward_bits, stop = downward_bits | queue.direction[queue.order[stop]] << lane, stop + 1
+    reset_sites(state.vectors, cases, lane_bits, downward_bits)
     for lane in range(LANE_COUNT):
         if (lane_bits >> lane) & 1 and position < stop:
-            cases.case[lane], cases.iteration_count[lane] = queue.case[position], 0
-            _load_sources(sources, sites, queue, position, state, lane)
-            _load_ports(queue, position, state, lane)
+            index = queue.order[position]
+            cases.case[lane], cases.iteration_count[lane] = queue.case[index], 0
+            cases.mismatch_tolerance_pu[lane] = queue.mismatch_tolerance_pu[index]
+            _load_sources(sources, sites, queue, index, state, lane)
+            _load_ports(queue, index, state, lane)
             cases.status[lane] = STARTING if plan_setpoints(state, settings, lane, True) else FAILED
             position += 1
-    sum_weights(state.vectors)
+    sum_weights(sites, state.vectors)
     return stop
 
 
@@ -213,13 +262,15 @@ def _load_sources(
 ) -> None:
     vectors, cases, controls = state
     cases.lost_range[lane, 0], cases.lost_range[lane, 1] = queue.lost_range[position, 0], queue.lost_range[position, 1]
-    cases.is_running[lane, :], controls.side[lane, :], controls.return_count[lane, :] = True, 0, 0
+    controls.side[lane, :], controls.return_count[lane, :] = 0, 0
     controls.limited_count[lane] = controls.factored_count[lane] = 0
-    _copy_values(sources.weight[queue.direction[position]], cases.weight[lane])
     _copy_values(sources.base_demand, controls.demand)
-    for side in range(2):
-        _copy_values(sites.intact_limits[side], cases.limits[lane, side])
     start, stop = queue.change_start[position], queue.change_start[position + 1]
+    for index in range(start, stop + len(sites.varying_sites)):
+        site = sources.site[queue.change_source[index]] if index < stop else sites.varying_sites[index - stop]
+        for source in sites.site_sources[sites.source_start[site] : sites.source_start[site + 1]]:
+            cases.is_running[lane, source] = True
+            cases.weight[lane, source] = sources.weight[queue.direction[position], source]
     for change in range(start, stop):
         source = queue.change_source[change]
         cases.is_running[lane, source], cases.weight[lane, source] = (
@@ -230,9 +281,10 @@ def _load_sources(
         site = sources.site[queue.change_source[index]] if index < stop else sites.varying_sites[index - stop]
         sum_site(sites, vectors, cases, lane, site, sites.base_voltage[site])
         if site < len(sources.base_demand) and controls.return_count[lane, site] != NEVER_RETURNS:
+            lowest, highest = get_limits(cases, lane, site)
             if is_site_lost(sites, cases, lane, site):
                 controls.return_count[lane, site] = NEVER_RETURNS
-            elif not cases.limits[lane, 1, site] > cases.limits[lane, 0, site]:
+            elif not highest > lowest:
                 controls.return_count[lane, site] = NEVER_RETURNS
                 limit_site(state, lane, site, 1)
 

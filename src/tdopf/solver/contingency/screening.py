@@ -42,6 +42,8 @@ from tdopf.solver.transmission.formulation import build_formulation
 
 _SMALLEST_TERM, _MARGIN_TERM_LIMIT = 1e-3, 100  # Of the gradient of each margin.
 
+# The mismatch of a coarse power flow, over the reactive tolerance. That makes it exact in a small network.
+_COARSE_TOLERANCE_RATIO = 0.1
 _Steps = Generator[None, None, list[ScreeningFindings]]  # It yields after each step, and returns parts of the findings.
 
 
@@ -79,10 +81,17 @@ class OutageScreener:
         outages, cases = self._builder.list_cases(np.sort(query.outages))
         states = consume_states and StateAssembler(self._point, self._builder.graph, cases, consume_states)
         is_solved, slack_pu, parts = ~cases.is_energised, np.zeros(len(cases.outage)), []
+        watched = np.append(query.watched_terminals[:, 0], query.watched_buses[:, 0])
+        tolerance_pu = np.full(len(cases.outage), self._options.mismatch_tolerance_pu)
+        if query.is_coarse:
+            coarse_pu = max(
+                _COARSE_TOLERANCE_RATIO * self._options.reactive_tolerance_pu, self._options.mismatch_tolerance_pu
+            )
+            tolerance_pu[~np.isin(cases.outage, watched)] = coarse_pu
         for label in np.unique(cases.island[~is_solved]).tolist():
             island = self._get_island(label)
             collector = FindingsCollector(self._point, island, cases, query)
-            for finished in self._solve_cases(label, cases, is_solved):
+            for finished in self._solve_cases(label, cases, tolerance_pu, is_solved):
                 yield None
                 if finished is None:
                     continue
@@ -132,7 +141,7 @@ class OutageScreener:
         outages, phasors, is_flow = np.unique(outage), dict[int, ComplexArray](), monitor < terminal_count
         yield from self._iterate_outages(
             ScreeningQuery(outages, np.inf, np.inf),
-            lambda states: phasors.update(zip(states.outage.tolist(), states.voltage_pu.copy(), strict=True)),
+            lambda states: phasors.update(zip(states.outage.tolist(), states.voltage_pu, strict=True)),
         )
         graph, cases = self._builder.graph, self._builder.list_cases(outages)[1]
         label = np.append(graph.island[self._model.terminal_bus], graph.island)[monitor]
@@ -179,18 +188,20 @@ class OutageScreener:
     def _fallback(self) -> FallbackSolver:
         return FallbackSolver(self._point, self._model, self._builder, self._options)
 
-    def _solve_cases(self, label: int, cases: Cases, is_solved: BoolArray) -> Iterator[FinishedLanes | None]:
-        """Yield the island's solutions, which the caller marks in ``is_solved``, and None after a fallback."""
+    def _solve_cases(
+        self, label: int, cases: Cases, tolerance_pu: FloatArray, is_solved: BoolArray
+    ) -> Iterator[FinishedLanes | None]:
+        """Yield the island's solutions, which the caller marks in ``is_solved``, and None after each step."""
         island, is_member = self._get_island(label), cases.island == label
         if len(indices := np.flatnonzero(is_member & ~cases.is_inverted)):
             if label not in self._lane_solvers:
                 self._lane_solvers[label] = LaneSolver(island, self._options, self.work_counts)
-            yield from self._lane_solvers[label].solve_cases(cases, indices)
+            yield from self._lane_solvers[label].solve_cases(cases, indices, tolerance_pu)
         for case in np.flatnonzero(is_member & ~is_solved).tolist():
             self.work_counts["fallbacks"] += 1
             if solution := self._fallback.solve_case(island, cases, case):
-                voltage = allocate_lanes(np.float64, len(island.graph.bus), 2)
-                voltage[..., 0] = solution.compute_phasors()[island.graph.bus].view(float).reshape(-1, 2)
+                voltage = allocate_lanes(np.float64, len(island.graph.bus_order), 2)
+                voltage[..., 0] = solution.compute_phasors()[island.graph.bus_order].view(float).reshape(-1, 2)
                 yield FinishedLanes(np.zeros(1, np.int64), np.array([case]), np.array([solution.slack_pu]), voltage)
             yield None
 

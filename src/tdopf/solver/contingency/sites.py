@@ -5,10 +5,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tdopf.lanes import LANE_COUNT, convert_lanes, load_lanes, replace_lanes, store_lanes
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.solver.contingency.island import Island
-from tdopf.solver.contingency.lane_state import IDLE, LaneCases, LaneVectors
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
+from tdopf.solver.contingency.lane_state import LaneCases, LaneVectors, get_limit_lane
+from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine
 
 
 class SiteTable(NamedTuple):
@@ -20,6 +20,7 @@ class SiteTable(NamedTuple):
     intact_sums: FloatArray  # [site, (P, upward weight, downward weight, mean of the limits on Q)]
     intact_limits: FloatArray  # [(minimum, maximum), controlled site]
     varying_sites: IntegerArray  # Those with a limit that depends on the voltage. Their intact sums omit it.
+    is_varying: BoolArray  # Per site.
     source_start: IntegerArray  # Each site's first index in ``site_sources``.
     site_sources: IntegerArray
     source_values: FloatArray  # [source, (minimum Q, maximum Q, P)]
@@ -41,6 +42,7 @@ def build_site_table(island: Island) -> SiteTable:
         intact_sums=np.column_stack([*sums, fixed_q]),
         intact_limits=limits[:, :count].copy(),
         varying_sites=np.unique(sources.site[sources.curve_source]),
+        is_varying=np.bincount(sources.site[sources.curve_source], minlength=len(sources.site_row)) > 0,
         source_start=np.searchsorted(sources.site[order], np.arange(len(sources.site_row) + 1)),
         site_sources=order,
         source_values=np.column_stack([sources.q_limits, sources.p]),
@@ -50,30 +52,36 @@ def build_site_table(island: Island) -> SiteTable:
 
 
 @compile_inline
-def reset_sites(sites: SiteTable, vectors: LaneVectors, lane_bits: int, downward_bits: int) -> None:
+def reset_sites(vectors: LaneVectors, cases: LaneCases, lane_bits: int, downward_bits: int) -> None:
     """Return the lanes ``lane_bits`` to the operating point. Those of ``downward_bits`` share a surplus."""
-    injection, sums = vectors.injection, sites.intact_sums
-    for site in range(len(sums)):
-        weight = replace_lanes(load_lanes(injection, 3 * site + 1), lane_bits, sums[site, 1])
-        store_lanes(injection, 3 * site, replace_lanes(load_lanes(injection, 3 * site), lane_bits, sums[site, 0]))
-        store_lanes(injection, 3 * site + 1, replace_lanes(weight, downward_bits, sums[site, 2]))
-        if site < len(vectors.limited_bits):
-            vectors.limited_bits[site] &= ~lane_bits
-            store_lanes(
-                vectors.setpoint_step, site, replace_lanes(load_lanes(vectors.setpoint_step, site), lane_bits, 0.0)
-            )
-            store_lanes(vectors.setpoint, site, replace_lanes(load_lanes(vectors.setpoint, site), lane_bits, 0.0))
-        else:
-            store_lanes(
-                injection, 3 * site + 2, replace_lanes(load_lanes(injection, 3 * site + 2), lane_bits, sums[site, 3])
-            )
+    vectors.downward_bits[0] = vectors.downward_bits[0] & ~lane_bits | downward_bits
+    for bits in (vectors.changed_bits, vectors.limited_bits, cases.own_limit_bits):
+        for index in range(len(bits)):
+            bits[index] &= ~lane_bits
+    for site, is_moved in enumerate(vectors.is_moved):
+        if is_moved:
+            steps = load_lanes(vectors.setpoint_step, site)
+            store_lanes(vectors.setpoint_step, site, replace_lanes(steps, lane_bits, 0.0))
 
 
 @compile_inline
-def sum_weights(vectors: LaneVectors) -> None:
+def load_injections(sites: SiteTable, vectors: LaneVectors, site: Any) -> tuple[Any, Any, Any]:
+    """Return the site's P, its weight in the slack, and its Q if it is not controlled."""
+    sums, injection, bits = sites.intact_sums, vectors.injection, vectors.changed_bits[site]
+    p, q = convert_lanes(sums[site, 0], injection), convert_lanes(sums[site, 3], injection)
+    weight = replace_lanes(convert_lanes(sums[site, 1], injection), vectors.downward_bits[0], sums[site, 2])
+    if bits:
+        p = replace_lanes(p, bits, load_lanes(injection, 3 * site))
+        weight = replace_lanes(weight, bits, load_lanes(injection, 3 * site + 1))
+        q = replace_lanes(q, bits, load_lanes(injection, 3 * site + 2))
+    return p, weight, q
+
+
+@compile_inline
+def sum_weights(sites: SiteTable, vectors: LaneVectors) -> None:
     total = convert_lanes(0.0, vectors.injection)
     for site in range(len(vectors.injection)):
-        total = total + load_lanes(vectors.injection, 3 * site + 1)
+        total = total + load_injections(sites, vectors, site)[1]
     store_lanes(vectors.total_weight, 0, total)
 
 
@@ -104,16 +112,12 @@ def sum_site(sites: SiteTable, vectors: LaneVectors, cases: LaneCases, lane: int
             lowest += _compute_limit(sites, source, 0, voltage)
             highest += _compute_limit(sites, source, 1, voltage)
     vectors.injection[site, 0, lane], vectors.injection[site, 1, lane] = p, weight
+    vectors.injection[site, 2, lane] = 0.0 if site < len(vectors.limited_bits) else (lowest + highest) / 2
+    vectors.changed_bits[site] |= 1 << lane
     if site < len(vectors.limited_bits):
+        panel, panel_count = site // LANE_COUNT, len(cases.own_limit_bits)
+        for side in range(2):
+            limits = load_lanes(cases.limits, (2 * get_limit_lane(cases, lane, panel) + side) * panel_count + panel)
+            store_lanes(cases.limits, (2 * lane + side) * panel_count + panel, limits)
+        cases.own_limit_bits[panel] |= 1 << lane
         cases.limits[lane, 0, site], cases.limits[lane, 1, site] = (-np.inf, np.inf) if is_lost else (lowest, highest)
-    else:
-        vectors.injection[site, 2, lane] = (lowest + highest) / 2
-
-
-@compile_in_place
-def update_varying_sites(sites: SiteTable, vectors: LaneVectors, cases: LaneCases) -> None:
-    for site in sites.varying_sites:
-        for lane in range(LANE_COUNT):
-            if cases.status[lane] != IDLE:
-                real, imaginary = vectors.voltage[sites.row[site], 0, lane], vectors.voltage[sites.row[site], 1, lane]
-                sum_site(sites, vectors, cases, lane, site, np.sqrt(real**2 + imaginary**2))

@@ -4,9 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.lanes import LANE_COUNT
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
-from tdopf.verification.outages.balances import Batch, LaneBits, Network, compile_kernel, load_states, sum_balances
+from tdopf.verification.outages.balances import Batch, LaneBits, Network, compile_kernel, load_outages, sum_balances
 from tdopf.verification.outages.sources import Sources, Units
 
 # The errors of a state, in per unit, and the largest that a power flow may have.
@@ -37,7 +36,8 @@ def evaluate_states(
     thresholds: Thresholds,
     batch: Batch,
     outages: IntegerArray,
-    voltage: ComplexArray,
+    lanes: IntegerArray,
+    voltage: FloatArray,
     is_energised: BoolArray,
     is_running: BoolArray,
     watched_pairs: IntegerArray,
@@ -48,29 +48,28 @@ def evaluate_states(
     """
     errors, row_counts = np.zeros((len(outages), len(ERROR_NAMES))), np.full(len(outages), 0)
     rows, end = np.empty((0, 5)), 0
-    for start in range(0, len(outages), LANE_COUNT):
-        lanes = slice(start, start + LANE_COUNT)
-        load_states(batch, outages[lanes], voltage[lanes], is_energised[lanes])
-        # With half of the thresholds, rounding cannot hide a limit from the exact tests that follow.
-        wrong_bits = sum_balances(network, batch, thresholds.overload / 2, thresholds.voltage_pu / 2)
-        watched_bits = np.zeros_like(batch.suspect_bits)
-        for lane, outage in enumerate(outages[lanes]):
-            for pair in range(len(watched_pairs)):
-                if watched_pairs[pair, 0] == outage:
-                    watched_bits[watched_pairs[pair, 1]] |= 1 << lane
-        candidates = np.flatnonzero(batch.suspect_bits | watched_bits)
-        for lane, outage in enumerate(outages[lanes]):
-            index = start + lane
-            if (wrong_bits >> lane) & 1:
-                errors[index, _ENERGISED] = 1.0
-                continue
-            capacity = end + 2 * len(candidates) + network.island_count
-            if len(rows) < capacity:
-                rows = np.concatenate((rows, np.empty((capacity, 5))))
-            state = outage, voltage[index], is_energised[index], is_running[index], candidates, watched_bits
-            count = _evaluate_state(network, sources, units, thresholds, batch, lane, *state, rows[end:], errors[index])
-            row_counts[index] = count * (errors[index] <= ERROR_TOLERANCES_PU).all()
-            end += row_counts[index]
+    load_outages(batch, outages, lanes, is_energised)
+    # With half of the thresholds, rounding cannot hide a limit from the exact tests that follow.
+    wrong_bits = sum_balances(network, batch, voltage, thresholds.overload / 2, thresholds.voltage_pu / 2)
+    watched_bits, used_bits = np.zeros_like(batch.suspect_bits), 0
+    for index, outage in enumerate(outages):
+        used_bits |= 1 << lanes[index]
+        for pair in range(len(watched_pairs)):
+            if watched_pairs[pair, 0] == outage:
+                watched_bits[watched_pairs[pair, 1]] |= 1 << lanes[index]
+    candidates = np.flatnonzero(batch.suspect_bits & np.uint16(used_bits) | watched_bits)
+    for index, outage in enumerate(outages):
+        lane = lanes[index]
+        if (wrong_bits >> lane) & 1:
+            errors[index, _ENERGISED] = 1.0
+            continue
+        capacity = end + 2 * len(candidates) + network.island_count
+        if len(rows) < capacity:
+            rows = np.concatenate((rows, np.empty((capacity, 5))))
+        state = outage, voltage, is_energised[index], is_running[index], candidates, watched_bits
+        count = _evaluate_state(network, sources, units, thresholds, batch, lane, *state, rows[end:], errors[index])
+        row_counts[index] = count * (errors[index] <= ERROR_TOLERANCES_PU).all()
+        end += row_counts[index]
     return errors, row_counts, rows[:end].copy()
 
 
@@ -83,7 +82,7 @@ def _evaluate_state(
     batch: Batch,
     lane: int,
     outage: int,
-    voltage: ComplexArray,
+    voltage: FloatArray,
     is_energised: BoolArray,
     is_running: BoolArray,
     candidates: IntegerArray,
@@ -93,9 +92,9 @@ def _evaluate_state(
 ) -> int:
     """Fill ``errors``, and return the count of ``rows`` that it fills. ``candidates`` are the monitors to test."""
     demand, square = np.empty(len(network.source_buses), np.complex128), np.empty(len(network.source_buses))
-    for group, bus in enumerate(network.source_buses):
+    for group in range(len(demand)):
         demand[group] = complex(batch.source_demand_mva[group, 0, lane], batch.source_demand_mva[group, 1, lane])
-        square[group] = voltage[bus].real ** 2 + voltage[bus].imag ** 2
+        square[group] = batch.source_square[group, lane]
     for source, group in enumerate(network.source_group):
         if is_running[source]:
             demand[group] -= sources.p_mw[source]
@@ -111,15 +110,18 @@ def _evaluate_state(
             continue
         bus = monitor - len(ends)
         if bus >= 0:
-            lowest = network.voltage_min_pu[bus] if bus_group[bus] < 0 else lowest_pu[bus_group[bus]]
+            if bus_group[bus] < 0:
+                lowest, value = network.voltage_min_pu[bus], abs(_get_phasor(voltage, batch.position[bus], lane))
+            else:
+                lowest, value = lowest_pu[bus_group[bus]], np.sqrt(square[bus_group[bus]])
             highest, base = network.voltage_max_pu[bus], network.setpoint_pu[bus]
-            value = np.sqrt(voltage[bus].real ** 2 + voltage[bus].imag ** 2)
             if value > 0 and (is_watched or value < lowest - thresholds.voltage_pu):
                 row_count = _add_row(rows, row_count, VOLTAGE_MIN, bus, value, lowest, base)
             if value > 0 and (is_watched or value > highest + thresholds.voltage_pu):
                 row_count = _add_row(rows, row_count, VOLTAGE_MAX, bus, value, highest, base)
         elif monitor != outage and is_energised[ends[monitor, 0]]:
-            near, far = voltage[ends[monitor, 0]], voltage[ends[monitor, 1]]
+            near = _get_phasor(voltage, batch.position[ends[monitor, 0]], lane)
+            far = _get_phasor(voltage, batch.position[ends[monitor, 1]], lane)
             value, bound = _measure_flow(network.admittance, network.limit_mva, monitor, near, far)
             if is_watched or value > (1 + thresholds.overload) * bound:
                 row_count = _add_row(rows, row_count, FLOW, monitor, value, bound, network.base_flow_mva[monitor])
@@ -137,6 +139,11 @@ def _evaluate_state(
             )
             row_count = _add_row(rows, row_count, kind, island, scheduled + slack, bound, scheduled)
     return row_count
+
+
+@compile_kernel
+def _get_phasor(voltage: FloatArray, position: int, lane: int) -> complex:
+    return complex(voltage[position, 0, lane], voltage[position, 1, lane])
 
 
 @compile_kernel

@@ -6,6 +6,7 @@ from dataclasses import dataclass, fields, is_dataclass
 
 import numpy as np
 
+from tdopf.lanes import LANE_COUNT
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint
 from tdopf.model.result import Columns
@@ -80,7 +81,9 @@ class OutageVerifier:
         self._forest = search_network(point.network)
         self._network = _build_network(point, self._forest.island, self._sources.bus)
         self._branch_count, self._bus_count = len(self._network.ends), len(self._network.island)
-        self._model = self._network, self._sources, self._units, _THRESHOLDS, allocate_batch(self._network)
+        self._model = self._network, self._sources, self._units, _THRESHOLDS
+        self._bus_order = np.arange(self._bus_count)
+        self._batch = allocate_batch(self._network, self._bus_order)
         self.intact_errors_pu = self._evaluate_intact_network()
 
     def _evaluate_intact_network(self) -> FloatArray:
@@ -88,8 +91,8 @@ class OutageVerifier:
         solution, in_service = self.point.solution, self._network.in_service
         voltage = np.where(in_service, solution.voltage_pu * np.exp(1j * np.radians(solution.angle_deg)), 0)
         pairs = np.column_stack([np.full(self._branch_count, _NO_OUTAGE), np.arange(self._branch_count)])
-        state = voltage[None], in_service[None], self._sources.in_service[None]
-        errors_pu, _, rows = evaluate_states(*self._model, np.array([_NO_OUTAGE]), *state, pairs)
+        states = OutageStates.from_phasors(np.array([_NO_OUTAGE]), voltage[None])
+        errors_pu, _, rows = self._evaluate_lanes(states, (in_service[None], self._sources.in_service[None]), pairs)
         flows = rows[rows[:, 0] == FLOW]
         self._network.base_flow_mva[flows[:, 1].astype(int)] = flows[:, 2]
         return errors_pu[0]
@@ -98,13 +101,24 @@ class OutageVerifier:
         return StateCheck(self, query)
 
     def evaluate_states(self, states: OutageStates, watched_pairs: IntegerArray) -> StateFindings:
-        outages, voltage = states.outage.astype(np.int64), np.ascontiguousarray(states.voltage_pu, complex)
+        outages = states.outage.astype(np.int64)
         survivors = find_survivors(self._forest, self._sources, self._network.in_service, outages)
-        if voltage.shape != survivors[0].shape:
-            raise ValueError(f"states.voltage_pu has the shape {voltage.shape}; expected {survivors[0].shape}")
-        errors_pu, row_counts, limits = evaluate_states(*self._model, outages, voltage, *survivors, watched_pairs)
+        errors_pu, row_counts, limits = self._evaluate_lanes(states, survivors, watched_pairs)
         losses = self._sum_losses(outages, *survivors)
         return StateFindings((self.point_digest,), outages, errors_pu, losses, outages.repeat(row_counts), limits)
+
+    def _evaluate_lanes(
+        self, states: OutageStates, survivors: tuple[BoolArray, BoolArray], watched_pairs: IntegerArray
+    ) -> tuple[FloatArray, IntegerArray, FloatArray]:
+        voltage, shape = np.ascontiguousarray(states.voltage_lanes, float), (self._bus_count, 2, LANE_COUNT)
+        outages, lanes = states.outage.astype(np.int64), states.lane.astype(np.int64)
+        if voltage.shape != shape:
+            raise ValueError(f"states.voltage_lanes has the shape {voltage.shape}; expected {shape}")
+        if not len(set(lanes.tolist()) & set(range(LANE_COUNT))) == len(lanes) == len(outages):
+            raise ValueError(f"states.lane is {lanes.tolist()}; expected {len(outages)} distinct lanes")
+        if not np.array_equal(states.bus, self._bus_order):
+            self._batch, self._bus_order = allocate_batch(self._network, states.bus), states.bus.copy()
+        return evaluate_states(*self._model, self._batch, outages, lanes, voltage, *survivors, watched_pairs)
 
     def compute_losses(self, outages: IntegerArray) -> FloatArray:
         """Return ``StateFindings.losses``, which need no state."""
@@ -136,8 +150,8 @@ class StateCheck:
         branches = query.watched_terminals >> np.array([0, 1])
         pairs = np.concatenate([branches, query.watched_buses + np.array([0, len(network.branches.in_service)])])
         self._verifier, self._watched_pairs = verifier, np.ascontiguousarray(pairs, np.int64)
-        no_states = OutageStates(np.empty(0, np.int64), np.empty((0, len(network.buses.number)), complex))
-        self._parts = [verifier.evaluate_states(no_states, self._watched_pairs)]
+        indices, errors_pu, losses = np.empty(0, np.int64), np.empty((0, len(ERROR_TOLERANCES_PU))), np.empty((0, 3))
+        self._parts = [StateFindings((verifier.point_digest,), indices, errors_pu, losses, indices, np.empty((0, 5)))]
 
     def check_states(self, states: OutageStates) -> None:
         self._parts.append(self._verifier.evaluate_states(states, self._watched_pairs))
