@@ -120,13 +120,13 @@ def measure_concurrency(point, outages, process_count):
     report, query = {}, ScreeningQuery(outages, np.inf, np.inf, -0.1, -0.01, 2)
     variants = {"checked": (query, True), "exact": (query, False), "coarse": (replace(query, is_coarse=True), False)}
     variants["every 40th outage"] = variants["coarse"][0].select_outages(outages[::40]), False
-    for _, (name, (own_query, is_checked)) in itertools.product(range(REPEAT_COUNT), variants.items()):
+    for repeat, (name, (own_query, is_checked)) in itertools.product(range(REPEAT_COUNT), variants.items()):
         seconds = map_in_forks(
             partial(screen_shards, query=own_query, is_checked=is_checked), process_count + 1, process_count, 1
         )
-        report.setdefault(f"{name}, core-seconds", []).append(round(sum(seconds), 1))
-        report.setdefault(f"{name}, last process", []).append(round(max(seconds), 2))
-    return {name: " ".join(map(str, values)) for name, values in report.items()}
+        report.setdefault(f"{name}, core-seconds", {})[f"run{repeat + 1}"] = sum(seconds)
+        report.setdefault(f"{name}, last process", {})[f"run{repeat + 1}"] = max(seconds)
+    return report
 
 
 def count_work(point, outages):
