@@ -106,6 +106,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [Prices without the proximal term](decisions/secured-prices.md)
 - [One binding solve per forecast](decisions/direct-solve.md)
 - [The time of one iteration on hard networks](decisions/iteration-time.md)
+- [Partial screenings within one run](decisions/partial-screenings.md)
 
 ### Models and files
 

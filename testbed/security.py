@@ -16,7 +16,7 @@ from testbed.oracle.security import solve_secure_opf
 
 
 class NetworkScreening:
-    """A ``SecurityTask`` that screens in this process, and counts its screenings."""
+    """A ``SecurityTask`` that screens in this process, and counts its complete screenings."""
 
     def __init__(self, network, policy):
         self.network, self.policy, self.screening_count = network, policy, 0
@@ -27,12 +27,12 @@ class NetworkScreening:
         return OperatingPoint(network, replace(solution, shed_mva=None))
 
     def screen_outages(self, point, query, *, may_be_final):
-        self.screening_count += bool(len(query.outages))
+        self.screening_count += len(query.outages) == len(self.outages) > 0
         return OutageScreener(point).screen_outages(replace(query, is_coarse=not may_be_final))
 
 
 def solve_secured(network, policy, warm_start=None, **arguments):
-    """Return the master's result, and the count of its screenings."""
+    """Return the master's result, and the count of its complete screenings."""
     task = NetworkScreening(network, policy)
     result = solve_two_stage(network, (), (), SerialPool(()), warm_start=warm_start, security=task, **arguments)
     return result, task.screening_count

@@ -19,7 +19,6 @@ from tdopf.results.incumbent import rank_result
 from tdopf.results.look_ahead import planner, policy, solves
 from tdopf.results.look_ahead.withholding import sum_shed_load
 from tdopf.solver.interface import InfeasibleError, SolveError
-from tdopf.solver.master import security
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.synthetic.generate import generate_grid
 from tests.solver.test_search_budget import create_holding_case
@@ -220,17 +219,12 @@ def test_replay_of_a_warm_start_has_the_rows_of_its_original(secure_ramped_grid)
     assert replayed == pytest.approx(original, abs=1e-3)
 
 
-def test_required_solve_with_inaccurate_carried_rows_has_a_proximal_term(secure_ramped_grid, monkeypatch):
-    def record_damping(iterate, model, barrier):
-        dampings.append(model.damping)
-        continue_with_rows(iterate, model, barrier)
-
-    dampings, continue_with_rows = [], security._continue_with_rows
+def test_required_solve_with_carried_rows_does_not_defer_its_screenings(secure_ramped_grid):
     with LocalSolver(secure_ramped_grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
-        solver.solve_forecast(forecast := parse_rows(secure_ramped_grid, "element,p_mw\nbus.2,150"))
-        monkeypatch.setattr(security, "_continue_with_rows", record_damping)
-        timed = solve_until_deadline(solver, forecast, 1)
-    assert dampings[0] and verify_result(secure_ramped_grid, forecast, timed.files).passed
+        solver.solve_forecast(parse_rows(secure_ramped_grid, "element,p_mw\nbus.2,145"))
+        timed = solve_until_deadline(solver, forecast := parse_rows(secure_ramped_grid, "element,p_mw\nbus.2,150"))
+    assert timed.solve_count == 1 and timed.summary["security"] == "secure"
+    assert verify_result(secure_ramped_grid, forecast, timed.files).passed
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows whether the plan ended those starts")

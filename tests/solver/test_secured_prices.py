@@ -7,11 +7,12 @@ import pytest
 
 from benchmarks.security import PRICE_TARGET, draw_stressed_case, read_case, scale_loads
 from tdopf.model.security import SecurityPolicy
-from tdopf.solver.options import SecurityOptions, SolverOptions
+from tdopf.solver.options import SolverOptions
 from testbed.random_transmission import draw_network
 from testbed.secured_prices import compare_prices
 from testbed.security import solve_secured
 from tests.support.known_failures import mark_known_failure
+from tests.support.security_options import DAMPED_PASS
 from tests.support.transmission_networks import create_network
 
 
@@ -36,9 +37,9 @@ def test_secured_price_at_a_kink_is_that_of_ipopt():
 
 def test_prices_of_a_damped_solution_are_those_without_its_proximal_term():
     network, policy = create_network(), SecurityPolicy(rating_scale=1.2)
-    options = SecurityOptions(exact_bus_limit=0, undamped_pass_count=-1, coarse_pass_limit=1, final_pass_limit=0)
+
     undamped, damped, unpriced = (
-        solve_secured(network, policy, options=SolverOptions(security=replace(options, **changes)))[0]
+        solve_secured(network, policy, options=SolverOptions(security=replace(DAMPED_PASS, **changes)))[0]
         for changes in (
             {"first_damping": 1e-9},
             {"first_damping": 10.0},

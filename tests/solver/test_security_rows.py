@@ -15,6 +15,7 @@ from tdopf.solver.master.security_warm_start import ReserveState
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.security import evaluate_security, solve_reference, solve_secured
+from tests.support.security_options import DAMPED_PASS
 from tests.support.transmission_networks import (
     BRANCH_ENDS,
     LEAF_BRANCH,
@@ -122,11 +123,10 @@ def test_prices_are_right_where_an_outage_uses_up_the_generators_reserves():
 
 
 def test_damping_is_no_part_of_the_objective():
-    options = SecurityOptions(exact_bus_limit=0, undamped_pass_count=0, coarse_pass_limit=1, final_pass_limit=0)
     network, results = create_network(), []
     for damping in (1e-6, 10.0):
         result = solve_secured(
-            network, POLICY, options=SolverOptions(security=replace(options, first_damping=damping))
+            network, POLICY, options=SolverOptions(security=replace(DAMPED_PASS, first_damping=damping))
         )[0]
         costs = network.generators.cost_polynomial * result.solution.generator_p_mw[:, None] ** np.arange(3)
         assert result.statistics.objective == pytest.approx(costs.sum(), rel=1e-9)
@@ -198,14 +198,6 @@ def test_large_warm_solves_screen_once_and_anticipate_new_rows():
     first_pairs = results[0].solution.security_rows.terminal_pairs.tolist()
     assert list_binding_pairs(results[-1].solution)[0] - {(outage, terminal >> 1) for outage, terminal in first_pairs}
     assert set(screening_counts[1:]) == {1}
-
-
-def test_large_warm_run_is_screened_early_after_a_solve_whose_first_rows_were_wrong():
-    network, screening_counts, warm_start = create_network(), [], None
-    for _ in range(3):
-        result, count = solve_secured(network, POLICY, warm_start, options=LARGE_GRID)
-        warm_start, screening_counts = result.warm_start, [*screening_counts, count]
-    assert screening_counts[1:] == [2, 1]
 
 
 def test_prices_of_rows_do_not_make_a_warm_run_take_in_a_shortage():

@@ -64,7 +64,7 @@ def test_collapse_in_a_discarded_descent_does_not_displace_a_solution_without_on
         nonlocal has_collapsed
         screening = screen_iterate(*arguments, **keywords)
         has_collapsed |= not screening.state.is_exact.all()
-        return screening._replace(collapse_count=screening.collapse_count + has_collapsed)
+        return screening._replace(unsolved=np.append(screening.unsolved, np.full(int(has_collapsed), -1)))
 
     monkeypatch.setattr(security, "screen_iterate", screen_with_collapse)
     result = solve_secured(network, policy)[0]

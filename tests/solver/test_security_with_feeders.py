@@ -14,14 +14,14 @@ from tdopf.results.screening import SerialScreeningPool
 from tdopf.results.security import CaseScreening
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.master.security_screening import compute_tolerated_gap, screen_iterate
-from tdopf.solver.options import DEFAULT_OPTIONS, SecurityOptions, SolverOptions
+from tdopf.solver.options import DEFAULT_OPTIONS, RefreshOptions, SecurityOptions, SolverOptions
+from tests.support.security_options import DAMPED_PASS
 from tests.support.solved_grid import copy_small_grid
 from tests.support.solving import RecordingPool
 
 # Bus 10 has no generator. After the outage of one of its two branches, its load overloads the other.
 POLICY = SecurityPolicy(is_generator_selected=np.zeros(2, bool), rating_scale=0.5)
 LATE_PASSES = SecurityOptions(coarse_pass_limit=0)
-DAMPED_PASS = SecurityOptions(exact_bus_limit=0, undamped_pass_count=-1, coarse_pass_limit=1, final_pass_limit=0)
 
 
 @pytest.fixture(scope="module")
@@ -96,7 +96,8 @@ def test_large_pass_with_a_small_gap_continues_at_the_barrier_of_a_warm_start(gr
         return screening._replace(assessment=screening.assessment._replace(gap=gap, largest_error_pu=1.0))
 
     monkeypatch.setattr("tdopf.solver.master.security.screen_iterate", screen_with_large_error)
-    result, pool = solve_grid(grid, options=SolverOptions(security=replace(LATE_PASSES, exact_bus_limit=0)))
+    security = SecurityOptions(exact_bus_limit=0, refresh=RefreshOptions(correction_limit=0))
+    result, pool = solve_grid(grid, options=SolverOptions(security=security))
     barriers = np.array([command.barrier for command, *_ in pool.exchanges])
     assert any(entry.startswith("secured:converged") for entry in result.statistics.solve_path)
     assert barriers[np.argmax(barriers < 1e-5) :].max() < 0.1

@@ -28,7 +28,9 @@ from tdopf.solver.master.security_pairs import (
     select_row_pairs,
 )
 from tdopf.solver.master.security_screening import (
+    COMPLETE_SCOPE,
     ScreenedIterate,
+    ScreeningScope,
     compute_tolerated_gap,
     compute_true_cost,
     describe_pass,
@@ -71,29 +73,24 @@ class SecurityPasses:
     ) -> None:
         self._restores_outages = restores_outages
         self._defers_screening, self.has_deferred_screening = defers_screening, False
-        self._has_plain_start = False
         self.pass_weight = 1.0  # The largest cost weight of a pass, to which the first one after a plain run changes.
         self._task, self._options, self._carried = task, options, carried
         self._final_rows, self._final_restoration = NO_ROWS, carried.restoration
         self.begin_run()
 
-    def begin_plain_solve(self, problem: MasterProblem) -> bool:
+    def begin_plain_solve(self) -> bool:
         """Return whether the runs before the first screening have neither rows nor the cost weight that rows need.
 
-        Both add iterations. A large network keeps its carried rows, because it may have no time to find them again.
+        Both add iterations.
         """
-        is_large, carried = problem.bus_count > self._options.exact_bus_limit, self._carried
-        self.has_deferred_screening = self._defers_screening and not (
-            is_large and (len(carried.rows) or carried.is_trusted)
-        )
-        self._has_plain_start = self.has_deferred_screening
-        return self._has_plain_start
+        self.has_deferred_screening = self._defers_screening
+        return self.has_deferred_screening
 
     def add_carried_rows(self, problem: MasterProblem) -> MasterProblem:
         """Return the problem of a warm start."""
-        rows, reserve, _, restoration, _ = self._carried
+        carried = self._carried
         return problem.replace_security(
-            SecurityModel(self._task.policy, rows, reserve.is_needed, None, restoration.rows)
+            SecurityModel(self._task.policy, carried.rows, carried.reserve.is_needed, None, carried.restoration.rows)
         )
 
     def begin_run(self) -> None:
@@ -126,16 +123,13 @@ class SecurityPasses:
 
     def revise_rows(self, iterate: CoupledIterate) -> bool:
         """Screen a running ``iterate`` that is near its optimum, before it rounds. Return whether it has other rows."""
-        if not (self._coarse_count and _is_near_optimum(iterate)) or self._has_trusted_rows(iterate):
+        if not (self._coarse_count and is_near_optimum(iterate)) or self._awaits_plain_optimum():
             return False
-        if self._defers_screening and not self.last_screening:
-            self.has_deferred_screening = True
-            return self._damp_deferred_run(iterate)
         screening = self._screen_iterate(iterate, may_be_final=False)
         if not self._needs_revision(iterate, screening, is_converged=False):
             self._coarse_count = 0
-            if security := _correct_offsets(iterate, screening):
-                _continue_with_rows(iterate, security, iterate.barrier)
+            if security := correct_model_offsets(iterate, screening):
+                continue_with_rows(iterate, security, iterate.barrier)
             return bool(security)
         self._coarse_count -= 1
         iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
@@ -168,7 +162,7 @@ class SecurityPasses:
             return
         saved, outcome = iterate.save_solution(), Outcome.CONVERGED
         try:
-            _continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
+            continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
             run_options = replace(run.options, iteration_limit=options.pricing_iteration_limit, restoration_limit=0)
             follow_central_path(
                 iterate, run_options, run.observe, is_interrupted=partial(_has_settled_prices, iterate.iteration_count)
@@ -193,14 +187,18 @@ class SecurityPasses:
         if self._priced_iterate:
             result = replace(result, add_prices=partial(add_prices, iterate=self._priced_iterate))
         warm_start, has_deferred = self.attach_final_rows(result.warm_start), self.has_deferred_screening
-        result = replace(result, has_deferred_screening=has_deferred, has_plain_start=self._has_plain_start)
+        result = replace(result, has_deferred_screening=has_deferred, has_plain_start=has_deferred)
         return replace(result, unpriced_solution=solution, warm_start=warm_start)
 
     def attach_final_rows(self, warm_start: bytes) -> bytes:
+        return attach_rows(warm_start, self._describe_carried_rows())
+
+    def _describe_carried_rows(self) -> CarriedRows:
         restoration = self._final_restoration, self._carried.restoration_age
-        return attach_rows(
-            warm_start, CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate), *restoration)
-        )
+        return CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate), *restoration)
+
+    def _awaits_plain_optimum(self) -> bool:
+        return self.has_deferred_screening and not self.last_screening
 
     def _repeat_passes(self, iterate: CoupledIterate, first_run: Run, run: Run) -> ScreenedIterate:
         """Leave ``iterate`` at the best solution, and return its screening."""
@@ -209,7 +207,6 @@ class SecurityPasses:
         first_descent = Descent() if measure_work(iterate, 1) <= options.repeated_descent_size else LAST_DESCENT
         descent = first_descent if has_only_exact_rows(iterate) and options.final_pass_limit else None
         is_searching = bool(descent) and measure_work(iterate) <= options.gap_work
-        pass_limit = options.final_pass_limit + self._coarse_count * self._has_trusted_rows(iterate)
         for pass_count in count():
             screening = self.last_screening = self._screen_iterate(iterate, may_be_final=True)
             is_settled = not self._needs_revision(iterate, screening, is_converged=True)
@@ -217,7 +214,7 @@ class SecurityPasses:
             if is_searching:
                 is_last = not descent or measure_work(iterate) > options.search_work_limit
             else:
-                is_last = is_settled or pass_count == pass_limit
+                is_last = is_settled or pass_count == options.final_pass_limit
             if not best or self._rank_solution(iterate, screening) < self._rank_solution(*best):
                 if is_last:
                     return screening
@@ -251,25 +248,26 @@ class SecurityPasses:
         iterate.restore_solution(best[0])
         return best[1]
 
-    def _screen_iterate(self, iterate: CoupledIterate, *, may_be_final: bool) -> ScreenedIterate:
+    def _screen_iterate(
+        self, iterate: CoupledIterate, scope: ScreeningScope = COMPLETE_SCOPE, *, may_be_final: bool
+    ) -> ScreenedIterate:
         restoration = self._restoration if self._restores_outages else None
-        screening = screen_iterate(iterate, self._task, restoration, may_be_final=may_be_final)
+        screening = screen_iterate(iterate, self._task, restoration, scope, may_be_final=may_be_final)
         self._restoration = screening.restoration
         return screening
-
-    def _has_trusted_rows(self, iterate: CoupledIterate) -> bool:
-        """Carried rows were fitted at the last optimum, which is nearer to the next one than a running iterate is."""
-        is_unscreened = bool(iterate.problem.security) and self._was_accurate is None
-        return is_unscreened and self._carried.is_trusted and not has_only_exact_rows(iterate)
 
     def _fit_final_rows(self, iterate: CoupledIterate, screening: ScreenedIterate) -> OutageRows:
         """Return the rows of the next warm start. In a large network, it may converge before its first screening."""
         if has_only_exact_rows(iterate):
-            security = _correct_offsets(iterate, screening)
+            security = correct_model_offsets(iterate, screening)
             return security.rows if security else NO_ROWS
         pairs = select_row_pairs(screening.pairs, len(iterate.problem.formulation.terminal_bus), self._options)
-        # An exact gradient holds only until a generator reaches a reactive limit, so it predicts the next case worse.
-        return fit_rows(iterate.point, screening.point, pairs, np.zeros_like(pairs.is_exact), self._options, self._task)
+        is_exact = pairs.is_exact & (pairs.price_share > self._options.cut_share) & self._keeps_exact_rows()
+        return fit_rows(iterate.point, screening.point, pairs, is_exact, self._options, self._task)
+
+    def _keeps_exact_rows(self) -> bool:
+        """An exact gradient holds only until a generator reaches a reactive limit, as in an undamped run."""
+        return False
 
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, *, is_converged: bool) -> bool:
         options, assessment = self._options, screening.assessment
@@ -293,21 +291,6 @@ class SecurityPasses:
         tolerated_gap = compute_tolerated_gap(iterate, iteration_count)
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
-    def _damp_deferred_run(self, iterate: CoupledIterate) -> bool:
-        """Give a run with carried rows the proximal term that its screenings would. Return whether it has a new one.
-
-        Without it, such a run can stall near its optimum for hundreds of iterations.
-        """
-        options, security, generation = self._options, iterate.problem.security, iterate.master.generation
-        if self._has_plain_start or not security or security.damping:
-            return False
-        weight = options.first_damping * options.damping_growth * iterate.problem.network.base_mva**2
-        curvature = np.tile(weight * np.array([options.active_damping_ratio, 1.0, 0.0]), len(generation))
-        _continue_with_rows(
-            iterate, security._replace(damping=Damping(curvature, generation.flatten())), iterate.barrier
-        )
-        return True
-
     def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
         """Q is almost free, as is P among equal offers, so a pass can move them far beyond the range of its rows."""
         options, problem = self._options, iterate.problem
@@ -328,11 +311,15 @@ class SecurityPasses:
         options, problem = self._options, iterate.problem
         if has_only_exact_rows(iterate):
             return np.ones(len(pairs.outage), np.bool_)
-        pairs = pairs._replace(error=pairs.error * (pairs.is_exact | (self._correction_count > 0)))
+        if not (self._correction_count or self._keeps_exact_rows()):
+            pairs = pairs._replace(error=pairs.error * pairs.is_exact)
         price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
-        work_limit = options.final_exact_work_limit if self.last_screening else options.exact_work_limit
-        count_limit = work_limit // problem.bus_count
-        return choose_exact_pairs(pairs, price, compute_tolerated_gap(iterate), count_limit, options)
+        iteration_count = max(iterate.path.effective_iteration_count, options.trusted_iteration_count)
+        gap, count_limit = (
+            compute_tolerated_gap(iterate, iteration_count),
+            options.exact_work_limit // problem.bus_count,
+        )
+        return choose_exact_pairs(pairs, price, gap, count_limit, options)
 
     def _rank_solution(self, iterate: CoupledIterate, screening: ScreenedIterate) -> tuple[float, bool, int, float]:
         """A smaller value is better. A collapse hides its outage's excesses, so it outweighs any cost."""
@@ -366,7 +353,8 @@ class SecurityPasses:
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
         is_exact = self._choose_exact_pairs(iterate, pairs) & (not descent or descent.has_exact_rows(options))
         rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options, self._task)
-        if damping or (self._carried.is_trusted and not has_only_exact_rows(iterate)):
+        # Earlier in a run, the rows' prices do not show which excesses will be priced.
+        if damping and (screening is self.last_screening or iterate.barrier <= options.refresh.late_barrier):
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         elif descent and descent.curvature:
             damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)
@@ -379,24 +367,22 @@ class SecurityPasses:
         elif previous and len(previous.rows) and (not descent or descent.keeps_cuts):
             rows = add_cuts(iterate.problem.formulation, rows, previous.rows, screening.state, pairs, options)
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping, screening.restoration.rows)
+        barrier = np.clip(self._choose_barrier(iterate, screening), smallest_barrier, options.largest_barrier)
+        continue_with_rows(iterate, security, float(barrier))
+
+    def _choose_barrier(self, iterate: CoupledIterate, screening: ScreenedIterate) -> float:
         error = screening.assessment.largest_error_pu
-        barrier = error * min(error / options.large_error_pu, 1.0) ** 2
-        # Feeders take long to return from a large barrier. As in a warm start, a small change of the cost needs none.
-        largest_gap = iterate.options.warm_barrier_range[0] * abs(iterate.compute_objective())
-        if len(iterate.replies) and not has_only_exact_rows(iterate) and screening.assessment.gap <= largest_gap:
-            barrier = min(barrier, iterate.options.warm_barrier)
-        barrier = float(np.clip(barrier, smallest_barrier, options.largest_barrier))
-        _continue_with_rows(iterate, security, barrier)
+        return error * min(error / self._options.large_error_pu, 1.0) ** 2
 
 
-def _correct_offsets(iterate: CoupledIterate, screening: ScreenedIterate) -> SecurityModel | None:
+def correct_model_offsets(iterate: CoupledIterate, screening: ScreenedIterate) -> SecurityModel | None:
     """Return the model of ``iterate`` with the same rows, at the values of ``screening``, or None without rows."""
     if not (security := iterate.problem.security) or not len(security.rows):
         return None
     return security._replace(rows=correct_offsets(security.rows, screening.state, screening.pairs))
 
 
-def _continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrier: float) -> None:
+def continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrier: float) -> None:
     stored = export_iterate(iterate.problem, iterate.master)
     iterate.problem = iterate.full_problem = iterate.full_problem.replace_security(security)
     iterate.problem.cost_scale = iterate.cost_scale
@@ -428,7 +414,7 @@ def _has_reserve(iterate: CoupledIterate) -> bool:
     return bool(iterate.problem.security and iterate.problem.security.has_reactive_reserve)
 
 
-def _is_near_optimum(iterate: CoupledIterate) -> bool:
+def is_near_optimum(iterate: CoupledIterate) -> bool:
     """This holds no later than the conditions for rounding."""
     options, residuals = iterate.options, iterate.residuals
     is_balanced = iterate.barrier <= options.security.coarse_barrier and iterate.length > 0

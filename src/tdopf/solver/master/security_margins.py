@@ -80,12 +80,12 @@ def advance_restoration(
     master: MasterPoint,
     point: OperatingPoint,
     screening: tuple[ScreeningQuery, ScreeningFindings],
+    unsolved: IntegerArray,
     task: SecurityTask,
     options: RestorationOptions,
 ) -> RestorationStep:
-    """``screening`` is of ``point``, the state of ``master``. Its margins are not measured again."""
+    """``screening`` and ``unsolved`` are of ``point``, the state of ``master``. No margin is measured twice."""
     state, (query, findings) = describe_margins(master), screening
-    unsolved = findings.outages.outage[~findings.outages.is_converged]
     restoration = abandon_outages(previous, state, unsolved, options)
     outages = select_measured_outages(state, np.setdiff1d(unsolved, restoration.abandoned), options.outage_limit)
     # No published cost has a shortfall, so it must not be in the prices. An outage that then collapses keeps its rows.

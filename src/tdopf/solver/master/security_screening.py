@@ -1,5 +1,6 @@
 """The screening of an iterate, and what it shows about the cost, the prices and the rows."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -37,19 +38,46 @@ class ScreenedIterate(NamedTuple):
     state: RowState
     pairs: Pairs
     assessment: Assessment
-    collapse_count: int  # Of the outages without a power flow.
+    unsolved: IntegerArray  # The outages without a power flow.
     restoration: Restoration = Restoration()  # For the next pass.
     is_restoring: bool = False  # See ``RestorationStep.is_unfinished``.
-    attempt_count: int = 0  # Of the outages without a power flow that have rows in ``restoration``.
+
+    @property
+    def collapse_count(self) -> int:
+        return len(self.unsolved)
+
+    @property
+    def attempt_count(self) -> int:
+        """Of the outages without a power flow that have rows in ``restoration``."""
+        return int(np.isin(self.unsolved, self.restoration.rows.outage).sum())
+
+
+class ScreeningScope(NamedTuple):
+    """What a screening examines."""
+
+    outages: IntegerArray | None = None  # None selects all. Otherwise abandoned outages count as unsolved.
+    measures_margins: bool = True  # Otherwise the margins' rows change only if a screened outage is unsolved.
+    absorbs_imbalances: bool = False  # Each bus's load changes by its imbalance, so that the iterate is a power flow.
+    candidate_ratio: int = 1  # Multiplies the count of each element's listed pairs.
+
+
+COMPLETE_SCOPE = ScreeningScope()
 
 
 def screen_iterate(
-    iterate: CoupledIterate, task: SecurityTask, restoration: Restoration | None = None, *, may_be_final: bool
+    iterate: CoupledIterate,
+    task: SecurityTask,
+    restoration: Restoration | None = None,
+    scope: ScreeningScope = COMPLETE_SCOPE,
+    *,
+    may_be_final: bool,
 ) -> ScreenedIterate:
     """Without ``restoration``, an outage that has no power flow gets no rows."""
     options, network = iterate.options.security, iterate.problem.network
     state = describe_rows(iterate.point, task.policy)
     point = task.create_point(build_solution(iterate.problem, iterate.master, *iterate.power.T.copy()))
+    if scope.absorbs_imbalances:
+        point = _subtract_imbalances(point, iterate.point.balance)
     terminal_pairs, bus_pairs = split_pairs(2 * len(network.branches.from_index), state)
     query = ScreeningQuery(
         task.outages,
@@ -57,30 +85,40 @@ def screen_iterate(
         listed_voltage_excess_pu=np.inf,
         candidate_overload=-options.candidate_flow_distance,
         candidate_voltage_excess_pu=-options.candidate_voltage_distance_pu,
-        candidate_count=options.new_row_count,
+        candidate_count=scope.candidate_ratio * options.new_row_count,
         watched_terminals=np.unique(terminal_pairs, axis=0),
         watched_buses=np.unique(bus_pairs, axis=0),
     )
-    restoration_options = options.get_restoration(iterate.problem.bus_count)
-    if restoration:
+    omitted, restoration_options = task.outages[:0], options.get_restoration(iterate.problem.bus_count)
+    if scope.outages is not None:
+        omitted = np.intersect1d(restoration.abandoned, task.outages) if restoration else omitted
+        query = query.select_outages(np.setdiff1d(scope.outages, omitted))
+    if restoration and scope.measures_margins:
         query = add_binding_margins(query, iterate.point, restoration_options)
     findings = task.screen_outages(point, query, may_be_final=may_be_final)
     pairs = collect_pairs(point.network, findings, state)
     assessment = assess_pairs(
         pairs, state, compute_excess_prices(network, task.policy, pairs.monitor >> 1), options.error_weight
     )
-    unsolved = findings.outages.outage[~findings.outages.is_converged]
-    if not restoration:
-        return ScreenedIterate(point, state, pairs, assessment, len(unsolved))
-    step = advance_restoration(restoration, iterate.point, point, (query, findings), task, restoration_options)
+    unsolved = np.union1d(findings.outages.outage[~findings.outages.is_converged], omitted)
+    if not restoration or not (scope.measures_margins or len(unsolved) > len(omitted)):
+        return ScreenedIterate(point, state, pairs, assessment, unsolved, restoration or Restoration())
+    step = advance_restoration(
+        restoration, iterate.point, point, (query, findings), unsolved, task, restoration_options
+    )
     assessment = assessment._replace(
         gap=np.inf if step.is_unfinished else assessment.gap + step.gap,
         largest_error_pu=max(assessment.largest_error_pu, step.largest_error_pu),
     )
-    attempt_count = int(np.isin(unsolved, step.restoration.rows.outage).sum())
-    return ScreenedIterate(
-        point, state, pairs, assessment, len(unsolved), step.restoration, step.is_unfinished, attempt_count
-    )
+    return ScreenedIterate(point, state, pairs, assessment, unsolved, step.restoration, step.is_unfinished)
+
+
+def _subtract_imbalances(point: OperatingPoint, balance_pu: FloatArray) -> OperatingPoint:
+    """Otherwise every row's offset would include the flows that remove those imbalances."""
+    network, buses = point.network, point.network.buses
+    imbalance_mw, imbalance_mvar = balance_pu.T * network.base_mva * buses.in_service
+    buses = replace(buses, load_mw=buses.load_mw - imbalance_mw, load_mvar=buses.load_mvar - imbalance_mvar)
+    return replace(point, network=replace(network, buses=buses))
 
 
 def describe_rows(point: MasterPoint, policy: SecurityPolicy) -> RowState:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.security_task import SecurityTask
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.master.security_margins import Restoration
@@ -17,6 +17,8 @@ _FORMAT_VERSION = -1  # No version of ``warm_start.py`` has it, so a release wit
 _HEADER_LENGTH = 5
 _RESTORATION_VERSION = -2  # Of a further part, which comes first if it is not empty.
 _RESTORATION_HEADER_LENGTH = 4
+_REFRESH_VERSION = -3  # Of a part that precedes both, if it is not empty.
+_REFRESH_HEADER_LENGTH = 3
 
 
 class ReserveState(NamedTuple):
@@ -50,6 +52,8 @@ class CarriedRows(NamedTuple):
     is_trusted: bool = False  # The rows that their solve began with were accurate at its first screening.
     restoration: Restoration = Restoration()
     restoration_age: int = 0  # The count of solves that have carried it.
+    near_outages: IntegerArray = NO_ROWS.outage  # Those of a large network's partial screenings.
+    damped_solve_count: int = 0  # This many of its solves begin with a proximal term, counting the one that gets this.
 
 
 def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
@@ -58,17 +62,22 @@ def attach_rows(warm_start: bytes, carried: CarriedRows) -> bytes:
         np.append([_FORMAT_VERSION, len(rows), *carried.reserve, carried.is_trusted], rows).tobytes() + warm_start
     )
     margins, abandoned = carried.restoration.rows, carried.restoration.abandoned
-    if not (len(margins) or len(abandoned)):
-        return warm_start
-    rows = margins.encode_rows()
-    header = [_RESTORATION_VERSION, len(rows), len(abandoned), carried.restoration_age]
-    return np.concatenate([header, rows, abandoned]).tobytes() + warm_start
+    if len(margins) or len(abandoned):
+        rows = margins.encode_rows()
+        header = [_RESTORATION_VERSION, len(rows), len(abandoned), carried.restoration_age]
+        warm_start = np.concatenate([header, rows, abandoned]).tobytes() + warm_start
+    if len(outages := carried.near_outages):
+        header = [_REFRESH_VERSION, len(outages), carried.damped_solve_count]
+        warm_start = np.append(header, outages).astype(float).tobytes() + warm_start
+    return warm_start
 
 
 def detach_rows(
     warm_start: bytes | None, problem: MasterProblem, task: SecurityTask | None
 ) -> tuple[bytes | None, CarriedRows]:
     """Return the master's own warm start, and those of its rows that apply to ``problem`` and ``task``."""
+    if warm_start and np.frombuffer(warm_start)[0] == _REFRESH_VERSION:
+        return _detach_refresh_state(np.frombuffer(warm_start), problem, task)
     if warm_start and np.frombuffer(warm_start)[0] == _RESTORATION_VERSION:
         return _detach_restoration(np.frombuffer(warm_start), problem, task)
     if not warm_start or (stored := np.frombuffer(warm_start))[0] != _FORMAT_VERSION:
@@ -82,6 +91,17 @@ def detach_rows(
     if reserve.is_needed and problem.bus_count <= problem.options.security.exact_bus_limit:
         reserve = ReserveState()  # A small solve has the time to find out whether it needs one.
     return warm_start, CarriedRows(rows, reserve.begin_next_solve(), bool(stored[4]))
+
+
+def _detach_refresh_state(
+    stored: FloatArray, problem: MasterProblem, task: SecurityTask | None
+) -> tuple[bytes | None, CarriedRows]:
+    _, outages, rest = np.split(stored, np.cumsum([_REFRESH_HEADER_LENGTH, int(stored[1])]))
+    warm_start, carried = detach_rows(rest.tobytes(), problem, task)
+    if not (task and warm_start and is_warm_start_of(problem, warm_start)):
+        return warm_start, carried
+    near_outages = np.intersect1d(outages.astype(np.int64), task.outages)
+    return warm_start, carried._replace(near_outages=near_outages, damped_solve_count=int(stored[2]))
 
 
 def _detach_restoration(

@@ -1,0 +1,172 @@
+"""The passes of a large network, whose runs correct their rows from screenings of the outages near a limit.
+
+Such a *partial* screening costs about as much as an iteration, and a complete one as much as fifteen.
+See journal/decisions/partial-screenings.md.
+"""
+
+import numpy as np
+
+from tdopf.model.arrays import IntegerArray
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.path import Outcome
+from tdopf.solver.master.run import Run
+from tdopf.solver.master.security import (
+    SCREENING,
+    SecurityPasses,
+    continue_with_rows,
+    correct_model_offsets,
+    is_near_optimum,
+)
+from tdopf.solver.master.security_screening import COMPLETE_SCOPE, ScreenedIterate, ScreeningScope
+from tdopf.solver.master.security_search import Descent
+from tdopf.solver.master.security_warm_start import CarriedRows
+from tdopf.solver.transmission.secondary_costs import Damping
+
+
+class LargeNetworkPasses(SecurityPasses):
+    """A run is screened *early*, before it rounds, if its rows are doubtful, and *late* in each descent of its barrier.
+
+    So the complete screening after its convergence usually only confirms the rows.
+    """
+
+    def begin_plain_solve(self) -> bool:
+        """Carried rows are kept, because there may be no time to find them again. Their screenings are partial."""
+        self._defers_screening &= not (len(self._carried.rows) or self._carried.is_trusted)
+        return super().begin_plain_solve()
+
+    def begin_run(self) -> None:
+        super().begin_run()
+        carried = self._carried
+        self._near_outages = np.union1d(carried.near_outages, carried.rows.outage)
+        self._coarse_count, self._complete_count = self._options.refresh.correction_limit, 0
+        self._damping_weight, self._damped_solve_count = 0.0, carried.damped_solve_count
+        self._relative_gap = 0.0  # Of the last screening.
+        self._has_begun = self._has_late_screening = self._needs_complete_screening = False
+        self._remaining_step = 1.0  # The part of the residuals at the last recentring that the steps have left.
+
+    def revise_rows(self, iterate: CoupledIterate) -> bool:
+        """Screen the running ``iterate`` if that is due. Return whether it has another problem."""
+        options, residuals = self._options.refresh, iterate.residuals
+        if self._awaits_plain_optimum():
+            return False
+        if not self._has_begun and self._begin_damping(iterate):
+            return True
+        self._remaining_step = self._remaining_step * (1 - iterate.length) if iterate.length else 1.0
+        self._has_late_screening &= iterate.barrier <= options.late_barrier
+        is_late = iterate.barrier <= options.late_barrier and residuals.dual <= options.late_dual_tolerance
+        is_late &= not iterate.has_relaxed_devices()
+        if not self._is_screening_due(iterate, is_late=is_late):
+            return False
+        screening = self._screen_iterate(iterate, self._choose_scope(iterate), may_be_final=False)
+        if self._needs_revision(iterate, screening, is_converged=is_late):
+            self._coarse_count -= 1
+            iterate.path.record_stage(SCREENING, Outcome.ROWS_ADDED)
+            self._apply_screening(iterate, screening, iterate.barrier)
+            return True
+        self._has_late_screening = is_late
+        # At a late barrier, even a small correction would block the next ten steps.
+        if is_late or not (security := correct_model_offsets(iterate, screening)):
+            return False
+        security = security._replace(damping=self._create_damping(iterate), margins=screening.restoration.rows)
+        continue_with_rows(iterate, security, iterate.barrier)
+        return True
+
+    @property
+    def _has_rough_rows(self) -> bool:
+        return self._relative_gap > self._options.refresh.rough_gap
+
+    def _lacks_rows(self, iterate: CoupledIterate) -> bool:
+        is_informed = iterate.problem.security and (len(self._near_outages) or self._carried.is_trusted)
+        return not (self._complete_count or is_informed)
+
+    def _begin_damping(self, iterate: CoupledIterate) -> bool:
+        """Center a carried proximal term at the warm start. Return whether there is one."""
+        self._has_begun, security = True, iterate.problem.security
+        if not (security and self._carried.damped_solve_count) or self.last_screening:
+            return False
+        self._damping_weight = self._options.refresh.carried_damping
+        continue_with_rows(iterate, security._replace(damping=self._create_damping(iterate)), iterate.barrier)
+        return True
+
+    def _is_screening_due(self, iterate: CoupledIterate, *, is_late: bool) -> bool:
+        """Rows that were fitted at the last optimum are nearer to the next one than those of an early screening."""
+        options, own, is_first = iterate.options, self._options.refresh, self._was_accurate is None
+        if not self._coarse_count or self._remaining_step > own.remaining_step:
+            return False
+        if self._has_rough_rows or self._lacks_rows(iterate):
+            # The rows' errors exceed those of the feeders' powers, so this does not wait for them.
+            is_near = (
+                iterate.barrier <= options.rounding_barrier and iterate.residuals.dual <= options.rounding_mismatch
+            )
+            return (is_near and iterate.length >= own.rough_step_length) or is_near_optimum(iterate)
+        is_early = is_first and not (self._carried.is_trusted or self._damping_weight)
+        is_late &= not self._has_late_screening and bool(len(self._near_outages))
+        return (is_early or is_late) and is_near_optimum(iterate)
+
+    def _choose_scope(self, iterate: CoupledIterate) -> ScreeningScope:
+        """A large redispatch brings further outages near a limit, but each of its corrections can bring others."""
+        is_due = not self._has_rough_rows or self._complete_count < self._options.refresh.rough_complete_limit
+        is_complete = self._lacks_rows(iterate) or (self._needs_complete_screening and is_due)
+        outages = None if is_complete else self._near_outages
+        return ScreeningScope(outages, measures_margins=is_complete or self._has_rough_rows, absorbs_imbalances=True)
+
+    def _screen_iterate(
+        self, iterate: CoupledIterate, scope: ScreeningScope = COMPLETE_SCOPE, *, may_be_final: bool
+    ) -> ScreenedIterate:
+        options, is_complete = self._options.refresh, scope.outages is None
+        scope = scope._replace(candidate_ratio=options.candidate_ratio)
+        screening = super()._screen_iterate(iterate, scope, may_be_final=may_be_final)
+        assessment, cost = screening.assessment, max(abs(iterate.compute_objective()), 1.0)
+        self._near_outages = np.union1d(self._near_outages, _list_near_outages(screening))
+        self._relative_gap = assessment.gap / cost
+        self._needs_complete_screening &= not is_complete
+        self._needs_complete_screening |= assessment.hidden_penalty > options.large_redispatch * cost
+        self._complete_count += is_complete
+        return screening
+
+    def _repeat_run(
+        self, iterate: CoupledIterate, run: Run, screening: ScreenedIterate, descent: Descent | None
+    ) -> Outcome:
+        return super()._repeat_run(iterate, run._replace(revise=self.revise_rows), screening, descent)
+
+    def _choose_damping(self, iterate: CoupledIterate) -> Damping | None:
+        """The term costs a pricing run, so it applies only after a correction has left a large gap, or after many."""
+        options, own = self._options, self._options.refresh
+        if self._closing_level:
+            return super()._choose_damping(iterate)
+        has_failed = self._correction_count >= options.undamped_pass_count and self._relative_gap > own.nonlinear_gap
+        if has_failed and len(self._carried.rows) and own.rough_gap < self._relative_gap < np.inf:
+            self._damped_solve_count = own.damped_solve_count
+        if has_failed or self._damping_weight or self._correction_count >= own.undamped_correction_limit:
+            weight = options.damping_growth * self._damping_weight or options.first_damping
+            self._damping_weight = min(weight, options.largest_damping)
+        return self._create_damping(iterate)
+
+    def _create_damping(self, iterate: CoupledIterate) -> Damping | None:
+        if not self._damping_weight:
+            return None
+        generation, weight = iterate.master.generation, self._damping_weight * iterate.problem.network.base_mva**2
+        curvature = weight * np.array([self._options.active_damping_ratio, 1.0, 0.0])
+        return Damping(np.tile(curvature, len(generation)), generation.flatten())
+
+    def _choose_barrier(self, iterate: CoupledIterate, screening: ScreenedIterate) -> float:
+        """Return the barrier whose own gap is that of the rows, or more if that is a large part of the cost."""
+        options = self._options.refresh
+        if not self._has_rough_rows or (np.isfinite(self._relative_gap) and len(screening.state.outage)):
+            barrier = screening.assessment.gap * iterate.cost_scale / len(iterate.master.s)
+            barrier *= max(self._relative_gap / options.nonlinear_gap, 1.0)
+        else:
+            barrier = super()._choose_barrier(iterate, screening)
+        return max(barrier, options.smallest_barrier)
+
+    def _keeps_exact_rows(self) -> bool:
+        return self._damped_solve_count > 1
+
+    def _describe_carried_rows(self) -> CarriedRows:
+        near_outages = _list_near_outages(self.last_screening) if self.last_screening else self._near_outages
+        carried = super()._describe_carried_rows()
+        return carried._replace(near_outages=near_outages, damped_solve_count=max(self._damped_solve_count - 1, 0))
+
+
+def _list_near_outages(screening: ScreenedIterate) -> IntegerArray:
+    return np.union1d(screening.pairs.outage, np.append(screening.unsolved, screening.restoration.rows.outage))

@@ -1,0 +1,96 @@
+"""The partial screenings of a large network, which a small one gets with ``exact_bus_limit = 0``."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks.security import read_case, scale_loads
+from tdopf.model.security import OVERLOAD_THRESHOLD
+from tdopf.solver.master.security_screening import _subtract_imbalances
+from tdopf.solver.master.security_warm_start import detach_rows
+from tdopf.solver.master.two_stage import solve_two_stage
+from tdopf.solver.options import RefreshOptions, SecurityOptions, SolverOptions
+from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.transmission.problem import MasterProblem
+from tdopf.solver.transmission_only import solve_transmission
+from testbed.security import NetworkScreening, evaluate_security, solve_secured
+
+OPTIONS = SolverOptions(security=SecurityOptions(exact_bus_limit=0, relative_gap=0.01))  # A large grid's gap.
+
+
+class RecordingScreening(NetworkScreening):
+    def __init__(self, network, policy):
+        super().__init__(network, policy)
+        self.kinds = []
+
+    def screen_outages(self, point, query, *, may_be_final):
+        if len(query.outages):
+            self.kinds.append("complete" if len(query.outages) == len(self.outages) else "partial")
+        return super().screen_outages(point, query, may_be_final=may_be_final)
+
+
+@pytest.fixture(scope="module")
+def case():
+    network, policy = read_case("73_ieee_rts__api")
+    return scale_loads(network, 0.8), policy
+
+
+def solve_recorded(network, policy, warm_start=None, options=OPTIONS):
+    task = RecordingScreening(network, policy)
+    result = solve_two_stage(network, (), (), SerialPool(()), warm_start=warm_start, security=task, options=options)
+    assert evaluate_security(network, policy, result.solution).unpriced_excess < OVERLOAD_THRESHOLD
+    return result, task
+
+
+def test_warm_run_is_screened_early_only_after_a_solve_whose_first_rows_were_wrong(case):
+    kinds, warm_start = [], None
+    for _ in range(3):
+        result, task = solve_recorded(*case, warm_start)
+        warm_start, kinds = result.warm_start, [*kinds, task.kinds]
+    assert kinds[0][0] == "complete"
+    assert kinds[1][:2] == ["partial", "partial"] and kinds[1].count("complete") == 1
+    assert kinds[2] == ["partial", "complete"]
+
+
+def test_warm_run_corrects_its_rows_without_a_further_complete_screening(case):
+    network, policy = case
+    warm_start = solve_recorded(network, policy, solve_recorded(network, policy)[0].warm_start)[0].warm_start
+    result, task = solve_recorded(scale_loads(network, 1.05), policy, warm_start)
+    assert result.statistics.solve_path[0].startswith("screening:rows_added")
+    assert not any(entry.startswith("secured") for entry in result.statistics.solve_path)
+    assert task.kinds.count("complete") == 1
+
+
+def test_warm_start_without_rows_is_screened_completely_before_it_converges(case):
+    result, task = solve_recorded(*case, solve_transmission(case[0]).warm_start)
+    assert task.kinds[0] == "complete" and result.statistics.solve_path[0].startswith("screening:rows_added")
+
+
+def test_failed_correction_damps_a_limited_count_of_later_solves(case):
+    def create_options(**changes):
+        return replace(
+            OPTIONS, security=replace(OPTIONS.security, undamped_pass_count=0, refresh=RefreshOptions(**changes))
+        )
+
+    (network, policy), options = case, create_options(nonlinear_gap=1e-9, rough_gap=1e-9, damped_solve_count=3)
+    warm_start = solve_recorded(scale_loads(network, 0.95), policy)[0].warm_start
+    result, task = solve_recorded(network, policy, warm_start, options)
+    counts = []
+    for _ in range(3):
+        counts.append(detach_rows(result.warm_start, MasterProblem(case[0]), task)[1].damped_solve_count)
+        result = solve_recorded(*case, result.warm_start, create_options(nonlinear_gap=1.0))[0]
+    assert counts == [2, 1, 0]
+
+
+def test_screened_point_of_an_unbalanced_iterate_has_the_loads_that_its_voltages_serve(case):
+    network, policy = case
+    solution = solve_secured(network, policy, options=OPTIONS)[0].solution
+    change_mva = np.random.default_rng(0).standard_normal((len(network.buses.number), 2))
+    buses = network.buses
+    buses = replace(buses, load_mw=buses.load_mw + change_mva[:, 0], load_mvar=buses.load_mvar + change_mva[:, 1])
+    point = NetworkScreening(replace(network, buses=buses), policy).create_point(solution)
+    served = _subtract_imbalances(point, change_mva / network.base_mva).network.buses
+    np.testing.assert_allclose(
+        [served.load_mw, served.load_mvar], [network.buses.load_mw, network.buses.load_mvar], atol=1e-9
+    )
