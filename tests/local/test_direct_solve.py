@@ -4,6 +4,7 @@ import json
 from dataclasses import replace
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from tdopf.formats.result.files import INITIAL_STATE_FILE
@@ -100,6 +101,12 @@ def test_verdict_is_that_of_the_case_without_its_plan(solver):
         solve_next_forecast(solver, intercept_iteration=fail_solves)
 
 
+def replay_result(grid, forecast, timed):
+    state, options = timed.files[INITIAL_STATE_FILE], LARGE_NETWORK_OPTIONS
+    files = solve_grid(grid, forecast, initial_state=state, options=options, forecast_digest=FORECAST_DIGEST)
+    return json.loads(files["summary.json"])["digest"]
+
+
 @pytest.mark.parametrize("is_secured", [False, True])
 def test_cold_case_converges_from_a_cold_start_once(grids, is_secured, monkeypatch):
     monkeypatch.setattr(solves, "DEFAULT_OPTIONS", LARGE_NETWORK_OPTIONS)
@@ -111,8 +118,20 @@ def test_cold_case_converges_from_a_cold_start_once(grids, is_secured, monkeypat
     stages = [stage.split(":")[0] for stage in timed.summary["solve_path"]]
     assert timed.solve_count == 2 and "plan_calibration" in stages and "cold" not in stages
     assert not timed.summary["warm_started"] and verify_result(grid, forecast, timed.files).passed
-    state = timed.files[INITIAL_STATE_FILE]
-    replayed = solve_grid(
-        grid, forecast, initial_state=state, options=LARGE_NETWORK_OPTIONS, forecast_digest=FORECAST_DIGEST
-    )
-    assert json.loads(replayed["summary.json"])["digest"] == timed.summary["digest"]
+    assert replay_result(grid, forecast, timed) == timed.summary["digest"]
+
+
+@pytest.mark.parametrize("plan_iteration", [0.5, 1000])
+def test_cold_case_of_a_large_network_has_a_repeatable_result_at_any_deadline(grids, monkeypatch, plan_iteration):
+    monkeypatch.setattr(solves, "DEFAULT_OPTIONS", LARGE_NETWORK_OPTIONS)
+    grid, steps, results = grids[1], replace(STEPS, plan_iteration=plan_iteration), {}
+    with LocalSolver(grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        forecast = create_forecast(solver, 0.7, ADVISORY_SCALES)
+        first_seconds = solve_until_deadline(solver, forecast, 1, steps).seconds
+        for deadline_seconds in first_seconds * np.array([1, 1.3, 1.7, 2.1, 2.5, 3, 8]):
+            timed = solve_until_deadline(solver, forecast, deadline_seconds, steps)
+            assert timed.seconds <= deadline_seconds
+            results[timed.summary["digest"]] = timed
+    assert describe_result(timed) == (False, plan_iteration > 1)
+    for digest, timed in results.items():
+        assert replay_result(grid, forecast, timed) == digest

@@ -57,17 +57,22 @@ class Incumbent(Generic[Result_co]):
         self._unverified: dict[int, Candidate[Result_co]] = {}  # Both are by ``Candidate.solve_index``.
         self._verified: dict[int, Candidate[Result_co]] = {}
         self._has_result, self._verification = asyncio.Event(), asyncio.Lock()
+        self._has_unverified = asyncio.Event()
 
     @property
     def has_candidate(self) -> bool:
         return bool(self._unverified or self._verified)
 
-    async def add_candidate(self, candidate: Candidate[Result_co]) -> bool:
-        """Return False if a feeder has failed its check, as with a load on a jump that no search has confined yet."""
+    async def add_candidate(self, candidate: Candidate[Result_co], *, is_last: bool = False) -> bool:
+        """Return False if a feeder has failed its check, as with a load on a jump that no search has confined yet.
+
+        No later candidate of its solve replaces one that ``is_last``, so the case does not wait for its verification.
+        """
         if any(result.check.violations for result in candidate.solution.solved.feeder_results):
             return False
         self._unverified[candidate.solve_index] = candidate
-        if not self._budget.has_spare_time():
+        self._has_unverified.set()
+        if not (is_last or self._budget.has_spare_time()):
             await self.verify_candidates()
         return True
 
@@ -111,7 +116,10 @@ class Incumbent(Generic[Result_co]):
 
     async def _verify_in_background(self) -> None:
         """A fault of the cluster also reaches the running solve, which handles it."""
-        while self._unverified:
+        while True:
+            if not self._unverified:
+                self._has_unverified.clear()
+                await self._has_unverified.wait()
             try:
                 await self.verify_candidates()
             except Exception:

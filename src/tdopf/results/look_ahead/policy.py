@@ -155,7 +155,7 @@ class _CaseWork(Generic[Result_co]):
         """Return the result that the case has without a deadline, or the one without its plan."""
         case, budget, solves = self._case, self._budget, self._solves
         if case.plan_terms:
-            if case.plan_terms.look_ahead_minutes and self._previous.lacks_calibration(case):
+            if self._planner.forecast.advisory and self._previous.lacks_calibration(case):
                 await solves.repeat_calibration()
             if repeated := await solves.repeat_stopped_solve():
                 return repeated
@@ -254,7 +254,7 @@ class _CaseWork(Generic[Result_co]):
         self._has_plan_error = True
 
     async def _wait_for_plan(self, job: PlanJob) -> AppliedPlan:
-        """Once the spare time has ended, the idle workers complete what the required solve has left."""
+        """If the plan is slow, the idle workers complete what the required solve has left."""
         budget, end_time = self._budget, self._plan_end_time
         assert end_time is not None
 
@@ -262,7 +262,8 @@ class _CaseWork(Generic[Result_co]):
             return await job.wait_for_end(budget.get_seconds_until(time))
 
         self._executor.start_planning()
-        if self._solves.is_required_solve_stopped and not (await wait_until(budget.spare_end_time) and job.is_ready):
+        idle_end_time = min(budget.compute_idle_end_time(), end_time)
+        if self._solves.is_required_solve_stopped and not (await wait_until(idle_end_time) and job.is_ready):
             solving = asyncio.create_task(self._solve_beside_plan())
             try:
                 if not (await wait_until(end_time) and job.is_ready):

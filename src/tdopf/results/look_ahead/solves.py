@@ -67,11 +67,18 @@ class CaseSolves(Generic[Result_co]):
     ) -> None:
         """Stop at the first solution if another solve follows and there is spare time; otherwise solve to the end.
 
-        It does not stop before the end of a calibration. If it continues, it calls ``start_plan``, which may reduce
-        the feeders, and returns False if that has failed.
+        If it continues, it calls ``start_plan``, which may reduce the feeders, and returns False if that has failed.
         """
         case, budget, solve_index = self._case, self._budget, next(self._solve_indices)
         start_seconds = budget.get_elapsed_seconds()
+
+        def has_time_to_stop(point: SolvePoint[Result_co]) -> bool:
+            """A large network has no time to find its N-1 rows twice, so its solve with the plan finds them."""
+            if has_plan and len(case.forecast.transmission.buses.number) > DEFAULT_OPTIONS.security.exact_bus_limit:
+                return budget.permits_stopped_calibration() if is_calibration else budget.has_spare_time()
+            return budget.has_spare_time() and (
+                not point.has_deferred_screening or budget.permits_unsecured_incumbent()
+            )
 
         async def observe_point(point: SolvePoint[Result_co]) -> bool:
             self.has_required_solve = True
@@ -80,24 +87,20 @@ class CaseSolves(Generic[Result_co]):
             is_end, is_followed = not point.number, has_plan or point.has_deferred_screening
             if not (is_end or point.precedes_run or case.screening):
                 return False  # The same solution is reported again at once.
-            is_calibrating = is_calibration and not self.calibration
-            ends_calibration = is_calibrating and _ends_calibration(case, point)
-            may_stop = is_followed and not is_end and ends_calibration == is_calibrating and budget.has_spare_time()
-            may_stop &= not point.has_deferred_screening or budget.permits_unsecured_incumbent()
+            may_stop = is_followed and not is_end and has_time_to_stop(point)
             is_candidate = budget.is_limited and (may_stop or point.precedes_run or (is_end and is_followed))
-            is_first = not self.first_solution and (may_stop or point.precedes_run)
-            if not (is_end or is_candidate or is_first or ends_calibration):
+            if not (is_end or is_candidate or may_stop or (is_calibration and not self.first_solution)):
                 return False
             candidate = await self._create_candidate(case, solve_index, point)
             self.first_solution = self.first_solution or candidate.solution.solved
-            if ends_calibration:
-                self.calibration = candidate.solution.solved.master
+            if is_calibration:
+                self.calibration = self.first_solution.master
             if not candidate.is_cut_short:
                 self._unplanned = candidate
             if is_end and not is_followed:
                 await candidate.verify_result()  # This overlaps the workers' storage of their parts.
             elif is_candidate:
-                may_stop &= await self.incumbent.add_candidate(candidate)
+                may_stop &= await self.incumbent.add_candidate(candidate, is_last=may_stop)
             if start_plan and is_candidate and not (may_stop or is_end):
                 may_stop = not await start_plan()  # A feeder whose reduction has failed has lost its iterate.
             self.is_required_solve_stopped = may_stop
@@ -119,8 +122,11 @@ class CaseSolves(Generic[Result_co]):
     async def solve_unplanned(self) -> Candidate[Result_co]:
         """Return the end of the whole solve without a plan, or raise its error. It is solved at most once."""
         if not self._unplanned:
-            try:
-                self._unplanned = await self.solve_whole(self._case)
+            case = self._case
+            try:  # Only N-1 passes are worth another start than that of the case without advisory rows.
+                self._unplanned = await self.solve_whole(
+                    replace(case, calibration=self.calibration) if case.screening and self.calibration else case
+                )
             except SolveError as error:
                 self._unplanned = error
         if isinstance(self._unplanned, SolveError):
@@ -139,7 +145,9 @@ class CaseSolves(Generic[Result_co]):
         """
         budget, solve_index = self._budget, next(self._solve_indices)
         # Any solution with a plan is a gain. Without one, only a solution beyond those of the required solve is.
-        expected_seconds = self._last_solution_seconds if case is self._case else self.estimate_planned_seconds()
+        expected_seconds = (
+            self.estimate_planned_seconds() if case.plan_terms or case.calibration else self._last_solution_seconds
+        )
         if self.incumbent.has_candidate and budget.get_seconds_until(budget.cutoff_time) < expected_seconds:
             raise NoTimeError(_LATE_SOLVE_REASON)
         start_seconds, self._whole_solution_seconds = budget.get_elapsed_seconds(), 0.0
@@ -166,10 +174,12 @@ class CaseSolves(Generic[Result_co]):
         """Give a replay the start that its original had under the same conditions."""
 
         async def observe_point(point: SolvePoint[Result_co]) -> bool:
-            if is_final := _ends_calibration(case, point):
-                self._case = replace(self._case, calibration=(await point.capture_solution()).solved.master)
-            return is_final
+            self._case = replace(self._case, calibration=(await point.capture_solution()).solved.master)
+            return True
 
+        stop, terms = await self._executor.compute(partial(_read_stop_point, self._case)), self._case.plan_terms
+        if (stop and stop.defers_screening) or not (self._case.screening or (terms and terms.look_ahead_minutes)):
+            return
         case = await self._executor.compute(self._planner.create_case_without_terms)
         with suppress(ConvergenceError):
             await self._executor.solve_case(case, observe_point, defers_screening=True)
@@ -214,18 +224,12 @@ class CaseSolves(Generic[Result_co]):
 
         def encode_initial_state() -> bytes | None:
             table = (case if case.plan_terms else self._planner.create_unplanned_case()).initial_state
-            if table and stop and not (case is self._case and case.plan_terms and stop == _read_stop_point(case)):
+            if table and stop and not (self._case.plan_terms and stop == _read_stop_point(case)):
                 return encode_table(add_stop_point(decode_table(table), stop))
             return table
 
         forecast = replace(case.forecast, warnings=(*case.forecast.warnings, *warnings))
         return replace(case, forecast=forecast, initial_state=await self._executor.compute(encode_initial_state))
-
-
-def _ends_calibration(case: Case, point: SolvePoint[Result_co]) -> bool:
-    """The N-1 rows of a large network are worth finding beside the plan. Any other work would be repeated."""
-    is_large = len(case.forecast.transmission.buses.number) > DEFAULT_OPTIONS.security.exact_bus_limit
-    return not (point.number and case.screening and is_large)
 
 
 def _read_stop_point(case: Case) -> StopPoint | None:

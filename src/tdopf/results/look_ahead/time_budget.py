@@ -12,6 +12,7 @@ _RETURN_CHECK_FRACTION = 0.1
 _UNSECURED_FRACTION = 0.1  # A whole solve that must find its N-1 limits can take eight times the required one's time.
 _SPARE_FRACTION = 0.25
 _HEAD_START_FRACTION = 0.1
+_CALIBRATION_FRACTION = 0.5
 _DIRECT_SOLVE_FRACTION = 1 / 3  # A direct solve needs a preceding one that has taken at most this.
 _PLAN_FRACTION = 0.4  # Of the time that is left when a plan begins.
 _COMMIT_FRACTION = 0.05
@@ -80,6 +81,15 @@ class TimeBudget:
     def permits_unsecured_incumbent(self) -> bool:
         """Return whether a required solve may stop although its N-1 limits are missing or inaccurate."""
         return self.get_seconds_until(self.start_time + _UNSECURED_FRACTION * self.seconds) > 0
+
+    def permits_stopped_calibration(self) -> bool:
+        """Return whether a calibration may leave its N-1 passes to the solve that continues from it with the plan."""
+        end_time = self.start_time + _CALIBRATION_FRACTION * self.seconds
+        return self.get_seconds_until(end_time) > 0 and not self.preemption.is_set()
+
+    def compute_idle_end_time(self) -> float:
+        """Return until when the workers stay idle for a plan that begins now."""
+        return max(self.spare_end_time, self.head_start_end_time + self.get_elapsed_seconds())
 
     def has_spare_time(self) -> bool:
         return self.get_seconds_until(self.spare_end_time) > 0 and not self.preemption.is_set()
