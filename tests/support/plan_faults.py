@@ -6,7 +6,10 @@ from dataclasses import replace
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
+from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
+from tdopf.results.lifecycle import Case
 from tdopf.results.look_ahead import planner, policy, solves
+from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.solver.options import SecurityOptions
 from tdopf.solver.plan.solve import PLAN_OPTIONS
 
@@ -17,6 +20,8 @@ CHECKING_SWITCH = "plan checks"  # A paused plan notices its cancellation.
 INTERRUPTED_SWITCH = "case interrupted"  # Two coordinators have started each case before.
 # A plan is secured as in a large network, and its screening after publication pauses or fails.
 LARGE_SWITCH, SCREENING_PAUSE_SWITCH, SCREENING_FAILURE_SWITCH = "plan large", "screening pause", "screening failure"
+# A case has no spare time, and its solve with terms never ends. Nor does any solve of its second start.
+ENDLESS_SWITCH, RECORDED_FILE = "endless solves", "incumbent recorded"
 LARGE_PLAN_OPTIONS = replace(PLAN_OPTIONS, security=SecurityOptions(exact_bus_limit=0))
 
 
@@ -57,5 +62,29 @@ def install_plan_faults(switch_directory):
     def count_interruptions_with_faults(case):
         return 2 if (switch_directory / INTERRUPTED_SWITCH).exists() else count_interruptions(case)
 
+    install_endless_solves(switch_directory)
     transitions.count_interruptions = count_interruptions_with_faults
     planner.solve_plan, policy._CaseWork._wait_for_plan = solve_with_faults, wait_with_faults
+
+
+def install_endless_solves(switch_directory):
+    solve_master, record_incumbent = Case.solve_master, ForecastOwner.record_incumbent
+    spare_end_time, cutoff_time = TimeBudget.spare_end_time.fget, TimeBudget.cutoff_time.fget
+    is_active, is_recorded = (switch_directory / ENDLESS_SWITCH).exists, (switch_directory / RECORDED_FILE).exists
+
+    def solve_with_faults(case, pool, *arguments):
+        while is_active() and (case.plan_terms or is_recorded()):
+            pool.check_open()
+            time.sleep(0.01)
+        return solve_master(case, pool, *arguments)
+
+    async def record_with_file(owner, incumbent):
+        await record_incumbent(owner, incumbent)
+        (switch_directory / RECORDED_FILE).touch()
+
+    def get_cutoff_time(budget):
+        return budget.start_time if is_active() and budget.start_count else cutoff_time(budget)
+
+    Case.solve_master, ForecastOwner.record_incumbent = solve_with_faults, record_with_file
+    TimeBudget.spare_end_time = property(lambda budget: budget.start_time if is_active() else spare_end_time(budget))
+    TimeBudget.cutoff_time = property(get_cutoff_time)

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic
 
@@ -42,6 +42,12 @@ def rank_result(summary: Mapping[str, Any], fewest_unsolved_count: int) -> tuple
     return further_count, has_unpriced_excess, not (has_unpriced_excess or summary["look_ahead_minutes"]), cost
 
 
+def select_best_result(summaries: Sequence[Mapping[str, Any]]) -> int:
+    """Return the index of the first of the best."""
+    fewest_count = min(map(_count_unsolved_outages, summaries))
+    return min(range(len(summaries)), key=lambda index: rank_result(summaries[index], fewest_count))
+
+
 def _count_unsolved_outages(summary: Mapping[str, Any]) -> int:
     return int((summary.get("security_details") or {}).get("unsolved_count", 0))
 
@@ -57,7 +63,7 @@ class Incumbent(Generic[Result_co]):
         self._unverified: dict[int, Candidate[Result_co]] = {}  # Both are by ``Candidate.solve_index``.
         self._verified: dict[int, Candidate[Result_co]] = {}
         self._has_result, self._verification = asyncio.Event(), asyncio.Lock()
-        self._has_unverified = asyncio.Event()
+        self._has_unverified, self._has_new_result = asyncio.Event(), asyncio.Event()
 
     @property
     def has_candidate(self) -> bool:
@@ -86,6 +92,7 @@ class Incumbent(Generic[Result_co]):
                     await candidate.verify_result()
                     self._verified[index] = candidate
                     self._has_result.set()
+                    self._has_new_result.set()
                 except VerificationError as error:
                     logger.warning("an intermediate solution is discarded", extra={"error": str(error)})
                 except Exception:
@@ -100,8 +107,14 @@ class Incumbent(Generic[Result_co]):
     def get_best_candidate(self) -> Candidate[Result_co] | None:
         """Return the best of those that are verified."""
         summaries = {candidate: candidate.result.summary for candidate in self._verified.values() if candidate.result}
-        fewest_count = min(map(_count_unsolved_outages, summaries.values()), default=0)
-        return min(summaries, key=lambda each: rank_result(summaries[each], fewest_count), default=None)
+        return list(summaries)[select_best_result(list(summaries.values()))] if summaries else None
+
+    async def wait_for_improvement(self, previous: Candidate[Result_co] | None) -> Candidate[Result_co]:
+        """Return the best candidate, once that is not ``previous``."""
+        while (best := self.get_best_candidate()) is previous or not best:
+            self._has_new_result.clear()
+            await self._has_new_result.wait()
+        return best
 
     async def wait_for_cutoff(self) -> None:
         """Return when there is a verified candidate, and the case is preempted or has only the time to publish it."""

@@ -178,6 +178,31 @@ def test_new_leader_repeats_the_plan_of_a_killed_one(cluster, client, grid, swit
     assert result.info.counters["epoch"] > first.info.counters["epoch"]
 
 
+@pytest.mark.parametrize("has_time", [False, True])
+def test_successor_publishes_the_recorded_incumbent_only_at_its_cutoff(
+    cluster, client, grid, switch_directory, tmp_path, has_time
+):
+    first = wait_for_result(client, submit_table(client, grid, 0))
+    wait_until_replicated(cluster, grid)
+    (switch_directory / plan_faults.RECORDED_FILE).unlink(missing_ok=True)
+    with ExitStack() as faults:
+        faults.enter_context(activate_switch(switch_directory, plan_faults.ENDLESS_SWITCH))
+        case = submit_table(client, grid, 1)
+        wait_until((switch_directory / plan_faults.RECORDED_FILE).exists)
+        cluster.kill_node(get_leader(cluster, grid))
+        if has_time:
+            faults.close()
+        result = wait_for_result(client, case)
+    assert (result.info.counters["epoch"] > first.info.counters["epoch"]) == has_time
+    assert result.summary.look_ahead_minutes == 25 * has_time
+    (path := tmp_path / "forecast.csv").write_text(TABLE)
+    result.download_files(tmp_path / "result")
+    assert verify_result_directory(read_grid_directory(tmp_path / "grid"), tmp_path / "result", path).passed
+    wait_until_replicated(cluster, grid)
+    following = wait_for_result(client, submit_table(client, grid, 2))
+    assert following.summary.warm_started and not following.info.counters["cold_feeders"]
+
+
 def test_unit_starts_to_ramp_for_an_outage_that_binds_later(client, tmp_path):
     security, ramps = {"outages": ["branch.*"], "rating": "A"}, {"generator_ramps": "element,ramp_mw\ngen.3,20"}
     read_two_bus_grid(tmp_path, "mpc.branch(:, 6) = 160;", ramps, name="secure", security=security)

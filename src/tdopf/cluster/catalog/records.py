@@ -203,6 +203,8 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     lost_correction_ranges: tuple[SequenceRange, ...] = ()
     created_at: float = 0.0  # When the grid was added or restored. Recorded since directory version 4.
     clock_gap: TimeRange | None = None  # The merged gaps of the single clocks that the grid has left.
+    # A PreparedResult of a pending or unpublished forecast. Only the grace period protects it and its blobs.
+    incumbent: BlobRef | None = None
 
     @property
     def id(self) -> GridId:

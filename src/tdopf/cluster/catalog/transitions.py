@@ -60,7 +60,7 @@ def mark_restored(grid: GridRecord, incarnation: int) -> GridRecord:
     # A solve ID labels the warm starts that workers hold under the earlier ID.
     latest = replace(_limit_feeder_names(grid.latest), solve_id=COLD_START) if grid.latest else None
     restored_until = max(filter(None, times), default=Mark().sequence_time)
-    return replace(grid, incarnation=incarnation, latest=latest, restored_until=restored_until)
+    return replace(grid, incarnation=incarnation, latest=latest, restored_until=restored_until, incumbent=None)
 
 
 def remove_retention(grid: GridRecord) -> GridRecord:
@@ -133,13 +133,19 @@ def start_case(grid: GridRecord, case_id: str, initial_state: BlobRef | None) ->
     return write_cases(grid, [mark_solving(get_pending_case(grid, case_id), initial_state)])
 
 
+def record_incumbent(grid: GridRecord, case_id: str, incumbent: BlobRef) -> Change:
+    get_pending_case(grid, case_id)
+    return Change(replace(grid, incumbent=incumbent))
+
+
 def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication) -> Change:
     """Record the published forecast ``case``, whose ``publication`` becomes ``latest``."""
     get_pending_case(grid, case.case_id)
     if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
         raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
     withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
-    return write_cases(replace(grid, latest=_limit_feeder_names(publication), withdrawn_times=withdrawn_times), [case])
+    grid = replace(grid, latest=_limit_feeder_names(publication), withdrawn_times=withdrawn_times, incumbent=None)
+    return write_cases(grid, [case])
 
 
 def _limit_feeder_names(publication: Publication) -> Publication:

@@ -52,6 +52,9 @@ class CaseOutcome(Generic[Result_co]):
     has_plan_error: bool  # A defect, and not the case's data or its deadline, has cost it its plan.
 
 
+IncumbentRecorder = Callable[[CaseOutcome[Result_co]], Awaitable[None]]
+
+
 class _RequiredSolveError(Exception):
     """Carries the ``error`` of a required solve past the handlers that would blame the plan for it."""
 
@@ -69,12 +72,14 @@ async def execute_case(
     previous: PlanState | None,
     budget: TimeBudget,
     check_islanded_feeders: Callable[[frozenset[str]], Awaitable[None]] | None = None,
+    record_incumbent: IncumbentRecorder[Result_co] | None = None,
 ) -> CaseOutcome[Result_co]:
     """Return the result to publish, or raise the error of the case without a plan.
 
     A ``state`` that has the plan of this very model and forecast is a replay's, and is not planned again.
     After a verdict on an island with feeders, the case is solved without that island, and its state records that.
     ``check_islanded_feeders`` gets the names of the feeders that this disconnects, and may raise to prevent it.
+    ``record_incumbent`` gets each better verified incumbent, one at a time, while the case continues.
     """
     if state and state.plan and state.plan.inputs_digest != compute_inputs_digest(identity):
         state = await executor.compute(partial(replace_plan_rows, index, state, None))
@@ -88,7 +93,8 @@ async def execute_case(
         if check_islanded_feeders and connected_names - names:
             await check_islanded_feeders(connected_names - names)
         try:
-            return await _CaseWork(executor, Planner(index, forecast, state, case), previous, budget).find_outcome()
+            work = _CaseWork(executor, Planner(index, forecast, state, case), previous, budget, record_incumbent)
+            return await work.find_outcome()
         except InfeasibleError as error:
             found = list_infeasible_island_buses(case.forecast, index.header, error.violations)
             if set(found) <= set(bus_numbers):
@@ -98,7 +104,12 @@ async def execute_case(
 
 class _CaseWork(Generic[Result_co]):
     def __init__(
-        self, executor: CaseExecutor[Result_co], planner: Planner, previous: PlanState | None, budget: TimeBudget
+        self,
+        executor: CaseExecutor[Result_co],
+        planner: Planner,
+        previous: PlanState | None,
+        budget: TimeBudget,
+        record_incumbent: IncumbentRecorder[Result_co] | None,
     ) -> None:
         self._executor, self._planner, self._case, self._budget = executor, planner, planner.case, budget
         self._solves, self._previous = CaseSolves(executor, planner, budget), previous or PlanState()
@@ -106,7 +117,7 @@ class _CaseWork(Generic[Result_co]):
         self._plan_job = PlanJob(executor, planner, self._previous) if is_planned else None
         self._active_job = self._plan_job  # None once the plan is dropped.
         self._plan_end_time: float | None = None  # Until when the plan is awaited. None before its start.
-        self._has_plan_error = False
+        self._has_plan_error, self._record_incumbent = False, record_incumbent
 
     async def find_outcome(self) -> CaseOutcome[Result_co]:
         job = self._plan_job
@@ -118,6 +129,9 @@ class _CaseWork(Generic[Result_co]):
             if job:
                 job.cancel_plan()
             raise
+        return self._create_outcome(candidate, plan_state)
+
+    def _create_outcome(self, candidate: Candidate[Result_co], plan_state: PlanState | None) -> CaseOutcome[Result_co]:
         assert candidate.result
         lacks_plan = bool(self._planner.forecast.advisory) and not candidate.result.summary["look_ahead_minutes"]
         return CaseOutcome(candidate.result, plan_state, lacks_plan, candidate.is_cut_short, self._has_plan_error)
@@ -125,14 +139,22 @@ class _CaseWork(Generic[Result_co]):
     async def _solve_until_cutoff(self) -> Candidate[Result_co]:
         incumbent = self._solves.incumbent
         solving, cutoff = map(asyncio.create_task, (self._solve_or_fall_back(), incumbent.wait_for_cutoff()))
+        recording = asyncio.create_task(self._record_incumbents())
         try:
             await asyncio.wait([solving, cutoff], return_when=asyncio.FIRST_COMPLETED)
         finally:
             is_solved = solving.done()
-            await _cancel_tasks(solving, cutoff)
+            await _cancel_tasks(solving, cutoff, recording)
         candidate = solving.result() if is_solved else incumbent.get_best_candidate()
         assert candidate
         return candidate
+
+    async def _record_incumbents(self) -> None:
+        """Such an outcome leaves the preceding plan's state, without the evidence for a direct solve."""
+        best, plan_state = None, PlanState(self._previous.exact_feeders, self._previous.warm_start)
+        while self._record_incumbent:
+            best = await self._solves.incumbent.wait_for_improvement(best)
+            await self._record_incumbent(self._create_outcome(best, plan_state if self._plan_job else None))
 
     async def _solve_or_fall_back(self) -> Candidate[Result_co]:
         """Return the whole result or, if that has failed, the incumbent."""

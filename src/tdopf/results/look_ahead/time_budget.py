@@ -52,8 +52,12 @@ class TimeBudget:
     @property
     def cutoff_time(self) -> float:
         """From then on the incumbent is published as soon as there is one."""
+        return self.start_time + self.seconds - self._commit_seconds
+
+    @property
+    def _commit_seconds(self) -> float:
         shortest, longest = _COMMIT_SECONDS_RANGE
-        return self.start_time + self.seconds - min(max(_COMMIT_FRACTION * self.seconds, shortest), longest)
+        return min(max(_COMMIT_FRACTION * self.seconds, shortest), longest)
 
     def permits_plan(self) -> bool:
         return self.start_count < _MAX_START_COUNT
@@ -93,6 +97,11 @@ class TimeBudget:
 
     def has_spare_time(self) -> bool:
         return self.get_seconds_until(self.spare_end_time) > 0 and not self.preemption.is_set()
+
+    async def wait_for_last_chance(self) -> None:
+        """Return shortly after the cutoff or the preemption, when an incumbent of this start would have been stored."""
+        await self.wait_until_or_preempted(self.cutoff_time)
+        await asyncio.sleep(self._commit_seconds / 4)
 
     async def wait_until_or_preempted(self, time: float) -> None:
         with suppress(TimeoutError):

@@ -95,8 +95,12 @@ class ClusterExecutor:
         stored_state: tuple[bytes, BlobRef] | None,
         late_plans: LatePlanRunner,
         evidence: FeederEvidence,
+        recorded_solve_id: int | None,
     ) -> None:
-        """``stored_state`` is the initial state that the case's record refers to."""
+        """``stored_state`` is the initial state that the case's record refers to.
+
+        ``recorded_solve_id`` is that of an earlier start's incumbent, whose warm starts the workers must keep.
+        """
         self._services, self._owner, self._progress = services, owner, progress
         self._grid, self._case, self._model = grid, case, model
         self._warm_state, self._tasks = warm_state, BackgroundTasks()
@@ -113,7 +117,8 @@ class ClusterExecutor:
         self._screening_pool = ClusterScreeningPool(services.membership, get_work_class())
         self._pools: list[ClusterFeederPool] = []  # Of the solves.
         self._observed_solutions: list[ClusterSolution] | None = None  # Of the point at which a solve is waiting.
-        self._kept_solve_ids: list[int] = []  # Of the solutions that may still be published.
+        # Of the solutions that may still be published.
+        self._kept_solve_ids = [recorded_solve_id] if recorded_solve_id else []
         self.feeder_seconds = 0.0  # The part of the phase "solve" that was spent in rounds.
 
     async def close(self, *, is_published: bool) -> None:

@@ -81,6 +81,10 @@ class ForecastOwner:
         arguments = self.inputs, self.grid.id, self.case, failure, causes
         return await replace_contributions(self.services, self.leadership, *arguments)
 
+    async def record_incumbent(self, incumbent: BlobRef) -> None:
+        record = partial(transitions.record_incumbent, case_id=self.case.case_id, incumbent=incumbent)
+        await self.services.catalog.store.update_grid(self.grid.id, record, self.leadership)
+
     async def end_case(
         self,
         end_case: Callable[[CaseRecord], CaseRecord],

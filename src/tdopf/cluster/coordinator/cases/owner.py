@@ -35,6 +35,9 @@ class CaseOwner(Protocol):
     async def replace_contributions(self, failure: str, causes: Causes) -> bool:
         """Return whether the case stays pending after ``failure``, with other contributions."""
 
+    async def record_incumbent(self, incumbent: BlobRef) -> None:
+        """Leave a ``PreparedResult`` to the case's next start. Only a forecast has one."""
+
     async def end_case(
         self,
         end_case: Callable[[CaseRecord], CaseRecord],

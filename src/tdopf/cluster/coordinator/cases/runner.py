@@ -3,9 +3,9 @@
 import asyncio
 import logging
 from contextlib import suppress
+from functools import partial
 
 from msgspec import json
-from msgspec.structs import replace
 
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.emergency_feeders import list_new_emergency_feeders
@@ -27,6 +27,12 @@ from tdopf.cluster.coordinator.cases.process_faults import (
     is_resource_error,
 )
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
+from tdopf.cluster.coordinator.cases.publication import (
+    PreparedResult,
+    choose_result,
+    is_improvement,
+    load_recorded_incumbent,
+)
 from tdopf.cluster.coordinator.cases.solution import StoredResult
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.parser_pool import ParserExitError
@@ -37,17 +43,14 @@ from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.codec import encode_value
 from tdopf.formats.forecast.initial_state import InitialState
-from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.formats.result.names import add_names
 from tdopf.formats.result.violations import count_violations, encode_violations
-from tdopf.model.case_status import CaseKind, CaseStatus
+from tdopf.model.case_status import CaseKind
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time
-from tdopf.model.security_status import SecurityStatus
 from tdopf.results.lifecycle import CaseIdentity
 from tdopf.results.look_ahead.policy import CaseOutcome, execute_case
 from tdopf.results.look_ahead.time_budget import TimeBudget
-from tdopf.results.warnings import get_shedding_description
 from tdopf.solver.interface import InfeasibleError, SolveError
 
 logger = logging.getLogger(__name__)
@@ -144,11 +147,12 @@ class CaseRunner:
         case, progress = self._case, self._progress
         budget = self._create_budget()
         await self._services.priority.pause_case(case)
-        model, loaded, warm_state, (state_ref, initial_state) = await asyncio.gather(
+        model, loaded, warm_state, (state_ref, initial_state), recorded = await asyncio.gather(
             self._inputs.load_model(case.model),
             self._inputs.load_forecast(case.model, case.forecast, case.table_version),
             self._inputs.load_warm_state(self._grid.latest),
             self._mark_solving(),
+            load_recorded_incumbent(self._services.blobs, self._grid, case),
         )
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
         stored_state = (initial_state.table, state_ref) if initial_state and state_ref else None
@@ -167,21 +171,29 @@ class CaseRunner:
             stored_state,
             self._inputs.late_plans,
             self._evidence,
+            recorded.solve_id if recorded else None,
         )
         previous = None if must_start_cold(case) else warm_state.plan
         is_published, has_contributions = False, case.kind is CaseKind.FORECAST and case.contribution_count > 0
         check_island = checks.check_islanded_feeders if has_contributions else None
 
+        async def solve_case() -> PreparedResult:
+            record = partial(self._record_incumbent, executor, recorded) if case.kind is CaseKind.FORECAST else None
+            solving = execute_case(
+                executor, model.index, forecast, initial_state, identity, previous, budget, check_island, record
+            )
+            outcome = await checks.supervise_solve(solving, self._evidence)
+            progress.start_phase("publish")
+            return await self._prepare_result(executor, outcome)
+
         async def solve_and_commit() -> None:
             nonlocal is_published
-            solving = execute_case(
-                executor, model.index, forecast, initial_state, identity, previous, budget, check_island
-            )
-            await self._commit_result(executor, await checks.supervise_solve(solving, self._evidence))
-            is_published = True
+            result = await (choose_result(blobs, solve_case(), recorded, budget) if recorded else solve_case())
+            await self._commit_result(result)
+            is_published = result is not recorded  # Otherwise no late plan belongs to it.
 
         try:
-            if has_contributions:
+            if has_contributions and not recorded:  # With a solution, they obstruct nothing.
                 latest = self._grid.latest.case if self._grid.latest else None
                 obstruction = wait_for_obstruction(self._inputs, case, latest, budget, self._evidence)
                 await run_until_first_completes(solve_and_commit(), obstruction)
@@ -214,8 +226,7 @@ class CaseRunner:
             )
         return phases
 
-    async def _commit_result(self, executor: ClusterExecutor, outcome: CaseOutcome[StoredResult]) -> None:
-        self._progress.start_phase("publish")
+    async def _prepare_result(self, executor: ClusterExecutor, outcome: CaseOutcome[StoredResult]) -> PreparedResult:
         result, blobs, is_forecast = outcome.result, self._services.blobs, self._case.kind is CaseKind.FORECAST
         phase_seconds, counters = self._list_phase_seconds(executor.feeder_seconds), executor.collect_counters()
         manifest = ResultManifest(result.summary, result.files, result.solution.iterations, phase_seconds, counters)
@@ -231,30 +242,35 @@ class CaseRunner:
             store_warm_state(),
             list_new_emergency_feeders(blobs, emergency_feeders, self._grid.latest),
         )
+        return PreparedResult(
+            case_id=self._case.case_id,
+            forecast=self._case.forecast,
+            manifest=manifest,
+            manifest_ref=manifest_ref,
+            initial_state=result.initial_state,
+            contingencies=result.contingencies,
+            has_plan_fallback=outcome.has_plan_fallback,
+            has_plan_error=outcome.has_plan_error,
+            is_cut_short=outcome.is_cut_short,
+            solve_id=result.solution.solve_id,
+            warm_state=warm_state,
+            new_emergency_feeders=tuple(new_emergency_feeders),
+        )
 
-        def mark_published(case: CaseRecord) -> CaseRecord:
-            return replace(
-                case,
-                status=CaseStatus.PUBLISHED,
-                finished_at=CLUSTER_CLOCK.get_time(),
-                result=manifest_ref,
-                tables=manifest.files[SUMMARY_FILE].blobs[0],
-                objective=manifest.summary["objective"],
-                master_iterations=manifest.summary["master_iterations"],
-                violation_count=manifest.summary["violation_count"],
-                unserved_mw=manifest.summary["unserved_mw"],
-                penalty_cost=manifest.summary["penalty_cost"],
-                reserve_shortfall_mw=manifest.summary["reserve_shortfall_mw"],
-                security=SecurityStatus(status) if (status := manifest.summary["security"]) else None,
-                contingencies=result.contingencies,
-                initial_state=result.initial_state,
-                look_ahead_minutes=manifest.summary["look_ahead_minutes"],
-                has_plan_fallback=outcome.has_plan_fallback,
-                has_plan_error=outcome.has_plan_error,
-                is_cut_short=outcome.is_cut_short,
-                shedding_description=get_shedding_description(manifest.summary),
-            )
+    async def _record_incumbent(
+        self, executor: ClusterExecutor, earlier: PreparedResult | None, outcome: CaseOutcome[StoredResult]
+    ) -> None:
+        """A failure costs only this protection. If it concerns the case, the solve meets it too."""
+        try:
+            prepared = await self._prepare_result(executor, outcome)
+            if not earlier or is_improvement(prepared, earlier):
+                await self._owner.record_incumbent(await self._services.blobs.put(json.encode(prepared)))
+        except Exception as error:
+            logger.warning("an incumbent was not recorded", extra={"grid": self._grid.name, "error": repr(error)})
 
-        await self._owner.end_case(mark_published, result.solution.solve_id, warm_state, tuple(new_emergency_feeders))
-        details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
-        logger.info("case published", extra=details | manifest.counters)
+    async def _commit_result(self, result: PreparedResult) -> None:
+        await self._owner.end_case(
+            result.mark_published, result.solve_id, result.warm_state, result.new_emergency_feeders
+        )
+        details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": result.manifest.phase_seconds}
+        logger.info("case published", extra=details | result.manifest.counters)

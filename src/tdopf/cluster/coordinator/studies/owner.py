@@ -85,6 +85,9 @@ class StudyOwner:
     async def replace_contributions(self, failure: str, causes: Causes) -> bool:
         return False
 
+    async def record_incumbent(self, incumbent: BlobRef) -> None:
+        pass
+
     async def end_case(
         self,
         end_case: Callable[[CaseRecord], CaseRecord],
