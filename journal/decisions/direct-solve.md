@@ -21,7 +21,20 @@ The first guess was to start the whole solve from the required one's solution. T
 **It saves nothing in a warm case.** The last result had almost the same terms, so it is as near as the optimum without any. A warm run also needs about 15 iterations from any start.
 
 **A cold case continues from it.** Only the master does, so the feeders need no second copy of an unpublished warm start, and a lost worker changes no number.
-The plan runs beside the required solve's N-1 passes, for which the feeders are reduced within that solve's attempt. A replay without a calibration repeats both solves, and so has the same digest.
+A replay without a calibration repeats both solves, and so has the same digest.
+
+It first continued from the required solve's end, with the plan beside that solve's N-1 passes. That hides a slow plan, but the whole solve then corrects its rows again. At 16:45, without a deadline and on three cores:
+
+| Network, with 200 feeders | The whole solve continues from | Iterations of both solves | Core-seconds | Cost with penalties, $/h |
+|---|---|---|---|---|
+| `case10192_epigrids` | The required solve's end | 67 and 42 | 135 | 1,174,168 |
+| | **Its first solution** | 25 and 61 | 114 | 1,174,613 |
+| `case13659_pegase` | The required solve's end | 373 and 141 | 977 | 5,346,689 |
+| | **Its first solution** | 223 and 220 | 672 | 5,511,572 |
+
+The last costs 3.1% more, in one run, and sheds 40 MW instead of 30. Its cause was not traced; consecutive results of that network [differ by 20%](../measurements/time-breakdown-hard-networks.md).
+
+A required solve that has no time to stop still has the plan beside it, for which the feeders are reduced within its own attempt.
 
 ## The direct solve
 

@@ -16,7 +16,7 @@ The secure day published nothing on two of three other networks of full size, be
 | **The plain solve first, always** | Strict: nothing optional runs before there is a result. A forecast with advisory rows is solved twice |
 
 The second solve starts from the last published result, not from the first solve. That wastes iterations, but its numbers then depend on neither the clock nor a fault, equal those of `tdopf solve`, and a case
-without a deadline needs no first solve. Starting from the first solution needs its feeders' warm starts on the standbys, or a request log that spans both solves. That is the largest gain left.
+without a deadline needs no first solve. Starting from the first solution needs its feeders' warm starts on the standbys, or a request log that spans both solves. [That gains nothing in a warm case](direct-solve.md), which now usually omits the first solve instead.
 
 The first solve replaces the calibration solve, which was the same work without being publishable.
 

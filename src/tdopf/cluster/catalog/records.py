@@ -203,7 +203,7 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     lost_correction_ranges: tuple[SequenceRange, ...] = ()
     created_at: float = 0.0  # When the grid was added or restored. Recorded since directory version 4.
     clock_gap: TimeRange | None = None  # The merged gaps of the single clocks that the grid has left.
-    # A PreparedResult of a pending or unpublished forecast. Only the grace period protects it and its blobs.
+    # A PreparedResult of the forecast that is being solved. Only the grace period protects the blobs that it names.
     incumbent: BlobRef | None = None
 
     @property

@@ -54,6 +54,8 @@ class ReferenceWalker:
                 yield [index_blob, *(page.blob for page in index.pages)]
         if record.latest:
             yield [record.latest.warm_state]
+        if record.incumbent:
+            yield [record.incumbent]
         batches = [json.decode(value, type=BatchRecord) for value in grid.select_values(keys.BATCHES)]
         models.update(batch.model for batch in batches)
         yield [batch.initial_state for batch in batches if batch.initial_state]

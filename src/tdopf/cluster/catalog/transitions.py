@@ -144,8 +144,7 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication) -
     if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
         raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
     withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
-    grid = replace(grid, latest=_limit_feeder_names(publication), withdrawn_times=withdrawn_times, incumbent=None)
-    return write_cases(grid, [case])
+    return write_cases(replace(grid, latest=_limit_feeder_names(publication), withdrawn_times=withdrawn_times), [case])
 
 
 def _limit_feeder_names(publication: Publication) -> Publication:
@@ -324,5 +323,6 @@ def write_cases(grid: GridRecord, cases: list[CaseRecord]) -> Change:
         grid,
         pending=tuple(case for case in pending.values() if not case.status.is_final),
         last_failure=_find_last_failure([grid.last_failure, *cases]),
+        incumbent=grid.incumbent if any(case.status is CaseStatus.SOLVING for case in pending.values()) else None,
     )
     return Change(grid, tuple(cases))
