@@ -107,6 +107,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [One binding solve per forecast](decisions/direct-solve.md)
 - [The time of one iteration on hard networks](decisions/iteration-time.md)
 - [Partial screenings within one run](decisions/partial-screenings.md)
+- [The warm run of a large secured plan](decisions/plan-homotopy.md)
 
 ### Models and files
 

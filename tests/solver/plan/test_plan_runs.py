@@ -127,7 +127,7 @@ def test_deadline_during_a_search_keeps_the_converged_plan():
     assert (plan.cost, plan.solve_path[1]) == (expected.cost, "plan_budget:failed:1")
 
 
-def test_generator_starts_ramping_for_an_outage_that_binds_later():
+def create_two_line_horizon():
     """Two parallel lines supply a load. After the loss of one, the other carries 80 MVA."""
     network = update_rows(create_network(), "buses", ..., in_service=np.arange(12) < 2, load_mw=0, load_mvar=0)
     network = update_rows(network, "buses", 1, load_mw=100)
@@ -138,6 +138,11 @@ def test_generator_starts_ramping_for_an_outage_that_binds_later():
     network = update_rows(network, "generators", 1, cost_polynomial=[0, 60, 0])
     horizon = create_horizon(network, (0.7, 0.75, 1.3), (np.inf, 80.0), [0.25] * 3)
     policy = SecurityPolicy(is_generator_selected=np.zeros(5, bool))
+    return horizon, policy
+
+
+def test_generator_starts_ramping_for_an_outage_that_binds_later():
+    horizon, policy = create_two_line_horizon()
     tasks = [NetworkScreening(each, policy) for each in horizon.networks]
     needed_mw = solve_secured(horizon.networks[2], policy)[0].solution.generator_p_mw[1]
     assert needed_mw > 45
@@ -159,7 +164,7 @@ def test_options_of_a_large_secured_run_give_the_same_plan(load_scale):
     tasks, expected = [NetworkScreening(each, policy) for each in horizon.networks], solve_plan(horizon)
     cold = solve_plan(horizon, security=tasks, options=LARGE_PLAN_OPTIONS)
     warm = solve_plan(horizon, cold.warm_start, security=tasks, options=LARGE_PLAN_OPTIONS)
-    assert (expected.unserved_mw.sum() > 1) == (load_scale > 1) and warm.refit_rows and not cold.refit_rows
+    assert (expected.unserved_mw.sum() > 1) == (load_scale > 1) and warm.refit_rows and cold.refit_rows
     assert [cold.cost, warm.cost] == pytest.approx([expected.cost] * 2, rel=1e-4)
 
 

@@ -28,6 +28,7 @@ from tdopf.solver.master.warm_start import (
 )
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.plan.divergence import check_prices
+from tdopf.solver.plan.homotopy import ShortageError, adapt_to_homotopy, follow_homotopy
 from tdopf.solver.plan.horizon_model import HorizonModel
 from tdopf.solver.plan.imbalances import Imbalances
 from tdopf.solver.plan.schedule import sum_shed_load
@@ -40,11 +41,9 @@ from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.report import build_solution
 
 _ITERATION_LIMIT = 120  # Of a run that is not the cold one.
-# Of a large plan's N-1 passes; see ``SecurityOptions``.
-_PASS_LIMIT, _COLD_PASS_LIMIT, _UNPRICED_TOLERANCE, _RELATIVE_GAP = 2, 1, 0.1, 0.03
-# A warm start's barrier, per pu of the carried rows' total violation.
+# A small secured plan's warm barrier, per pu of the carried rows' total violation.
 _BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (0.03, 0.3)
-# Of a large secured warm or cold run, whose N-1 rows are far less accurate than these tolerances. A few of its many
+# Of a large secured cold run, whose N-1 rows are far less accurate than these tolerances. A few of its many
 # inequalities shorten every step, and a further direction costs more than it gains unless the step is very short.
 # See journal/decisions/plan-latency.md.
 _LARGE_RUN_OPTIONS: dict[str, Any] = {
@@ -69,6 +68,7 @@ class Start(StrEnum):
     WARM = "plan_warm"
     COLD = "plan_cold"
     ELASTIC = "plan_elastic"  # Cold, with priced imbalances, after the others have failed.
+    SECURED = "plan_secured"  # Like WARM in a large plan, from one of the other runs with the rows of its screening.
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
     SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
     RESTRICTED = "plan_restricted"  # With stricter ramps or the energy for reserve, from the first run's dispatch.
@@ -77,7 +77,7 @@ class Start(StrEnum):
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
 
 
-_ELASTIC_STARTS = (Start.ELASTIC, Start.REDUCED)
+_WARM_STARTS, _ELASTIC_STARTS = (Start.WARM, Start.SECURED), (Start.ELASTIC, Start.REDUCED)
 
 
 class Solution(NamedTuple):
@@ -86,6 +86,7 @@ class Solution(NamedTuple):
     run: Run
     passes: SecurityPasses | None
     carried: CarriedRows
+    start: Start
 
     def get_dispatch(self) -> FloatArray:
         """Return P in per unit, [interval, row of an island's formulation]."""
@@ -105,6 +106,10 @@ class Solution(NamedTuple):
     def has_final_passes(self) -> bool:
         """Return whether a screening can change this solution, and not only the next plan's rows."""
         return bool(self.passes and self.iterate.options.security.final_pass_limit)
+
+    def lacks_rows(self) -> bool:
+        """Return whether this run of a large secured plan has had no N-1 rows."""
+        return bool(self.passes) and not self.has_final_passes() and self.start not in _WARM_STARTS
 
     def encode_warm_start(self) -> bytes:
         """With final passes, call this after them. Otherwise the warm start keeps the rows of this run."""
@@ -133,25 +138,31 @@ class RunInputs(NamedTuple):
     path: SolvePath
 
 
-def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: FloatArray | None) -> Solution | None:
+def execute_run(
+    inputs: RunInputs, start: Start, model: HorizonModel, start_pu: FloatArray | None, *, is_short: bool = False
+) -> Solution | None:
     """Return None if the warm start is of another horizon or too distant. Raise ``ConvergenceError`` on a failure.
 
-    ``start_pu`` has the form of ``Solution.get_dispatch``.
+    ``start_pu`` has the form of ``Solution.get_dispatch``. If ``is_short``, a warm run may shed load from its start.
     """
     options = _choose_options(inputs.options, start, model, bool(inputs.security))
     problem = model.build_problem(options)
     task = HorizonScreening(model, inputs.security) if inputs.security else None
     warm_start, carried = detach_rows(inputs.warm_start, problem, task)
     passes, warm = SecurityPasses(task, options.security, carried) if task else None, None
-    if start == Start.WARM and warm_start:
+    is_large = bool(passes) and not options.security.final_pass_limit
+    if start in _WARM_STARTS and warm_start:
         needs_slack = any(
             has_stored_amount(problem, warm_start, each.key_block) for each in (Imbalances, InterfaceExcesses)
         )
         if needs_slack and not model.is_elastic:
             return execute_run(inputs, start, HorizonModel(model.horizon, is_elastic=True), None)
-        problem = problem.permit_shortage(model.shortage) if has_stored_shortage(problem, warm_start) else problem
+        if is_short or has_stored_shortage(problem, warm_start):
+            problem = problem.permit_shortage(model.shortage)
         problem = passes.add_carried_rows(problem) if passes else problem
         warm = decode_warm_start(problem, warm_start)
+        if warm and is_large and not problem.shortage and warm.y[:, 0].max() > options.shortage_trigger_price:
+            return execute_run(inputs, start, model, None, is_short=True)
     if start in _ELASTIC_STARTS:
         problem = problem.permit_shortage(model.shortage)
     iterate = CoupledIterate(problem, Attachment(problem.network, (), ()), SerialPool(()), inputs.path)
@@ -162,6 +173,20 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
     )
     if passes:
         iterate.options = passes.adapt_options(problem, warm)
+
+    def revise_problem(iterate: CoupledIterate) -> bool:
+        return check_prices(iterate) or bool(passes and passes.revise_rows(iterate))
+
+    def create_solution() -> Solution:
+        run = Run(iterate.options, [], model.shortage, inputs.observe, False, revise_problem)
+        return Solution(model, iterate, run, passes, carried, start)
+
+    if warm and is_large:
+        try:
+            is_near = follow_homotopy(iterate, warm, weight, model.shortage, inputs.observe)
+        except ShortageError:
+            return execute_run(inputs, start, model, None, is_short=True)
+        return create_solution() if is_near else None
     if warm and passes:
         iterate.options = replace(iterate.options, warm_barrier=_cover_carried_rows(problem, warm))
     if start_pu is not None:  # With larger costs, the first steps would leave that dispatch.
@@ -172,13 +197,9 @@ def execute_run(inputs: RunInputs, start: Start, model: HorizonModel, start_pu: 
         iterate.start(options.cold_barrier, None, ObjectiveWeights(weight))
     elif not (warm and start_warm(iterate, warm, weight)):
         return None
-
-    def revise_problem(iterate: CoupledIterate) -> bool:
-        return check_prices(iterate) or bool(passes and passes.revise_rows(iterate))
-
-    run = Run(iterate.options, [], model.shortage, inputs.observe, False, revise_problem)
-    complete_run(iterate, run)
-    return Solution(model, iterate, run, passes, carried)
+    solution = create_solution()
+    complete_run(iterate, solution.run)
+    return solution
 
 
 def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
@@ -193,10 +214,7 @@ def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
 
 
 def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, is_secured: bool) -> SolverOptions:
-    """A large warm plan is screened only by ``Solution.refit_rows``. The next case's plan has the corrected rows.
-
-    Any other large run converges before its first pass, so that a deadline during the passes leaves a plan and rows.
-    """
+    """A large plan is screened only by ``Solution.refit_rows``, whose rows a further run or the next plan takes."""
     start = Start.COLD if start in _ELASTIC_STARTS else start
     options = options if start == Start.COLD else replace(options, iteration_limit=_ITERATION_LIMIT)
     if not is_secured:
@@ -205,14 +223,8 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
         # Only the tolerated gap of a solve with less work than this makes descents, which screen about 30 times.
         gap = options.security.relative_gap
         return replace(options, security=replace(options.security, gap_work=1.0, largest_relative_gap=gap))
-    security = replace(
-        options.security,
-        coarse_pass_limit=0,
-        final_pass_limit={Start.WARM: 0, Start.COLD: _COLD_PASS_LIMIT}.get(start, _PASS_LIMIT),
-        unpriced_tolerance=_UNPRICED_TOLERANCE,
-        final_tolerance=_UNPRICED_TOLERANCE,
-        relative_gap=_RELATIVE_GAP,
-        largest_relative_gap=_RELATIVE_GAP,
-    )
-    options = replace(options, **_LARGE_RUN_OPTIONS) if start in (Start.WARM, Start.COLD) else options
-    return replace(options, security=security, barrier_growth=0.0)
+    security = replace(options.security, coarse_pass_limit=0, final_pass_limit=0)
+    options = replace(options, security=security, barrier_growth=0.0)
+    if start in _WARM_STARTS:
+        return adapt_to_homotopy(options, sum(abs(each.buses.load_mw).sum() for each in model.islands) / model.base_mva)
+    return replace(options, **_LARGE_RUN_OPTIONS) if start == Start.COLD else options

@@ -40,6 +40,7 @@ PLAN_OPTIONS = replace(
     direction_limit=3,
     restoration_limit=1,
 )
+_PASS_COUNT = 2  # Of a large plan whose run has had no N-1 rows.
 _SERVING_ATTEMPT_COUNT = 3
 _LOST_LOAD_FRACTION = 0.01  # An interval with an imbalance of this part of its load cannot be saved.
 
@@ -98,7 +99,7 @@ class _PlanSolve:
         if not solution:
             stages = tuple(map(str, path.entries))
             return PlanFailure(PlanFailureCause.NOT_CONVERGED, self._reason, path.iteration_count, stages)
-        return self._complete_plan(solution)
+        return self._complete_plan(self._secure_solution(solution))
 
     def _spend_budget(self, find_solutions: Callable[[], Iterator[Solution | None]]) -> Solution | None:
         """Return the last of ``find_solutions`` before the end of the budget."""
@@ -129,6 +130,17 @@ class _PlanSolve:
 
     def _find_elastic_solution(self) -> Iterator[Solution | None]:
         yield self._execute_run(Start.ELASTIC, HorizonModel(self._horizon, is_elastic=True))
+
+    def _secure_solution(self, solution: Solution) -> Solution:
+        """Make the N-1 passes of a large plan. A failure or a deadline leaves the last solution before it."""
+        for _ in range(_PASS_COUNT * solution.lacks_rows()):
+            assert self._inputs.security
+            warm_start = solution.refit_rows(self._inputs.security)
+            self._inputs = self._inputs._replace(warm_start=warm_start, observe=self._observe_pass)
+            if not (secured := self._execute_run(Start.SECURED, solution.model)):
+                break
+            solution = secured
+        return solution
 
     def _complete_plan(self, solution: Solution) -> Plan:
         iterate, passes, state = (

@@ -1,0 +1,53 @@
+# The warm run of a large secured plan
+
+**Problem.** At b46a3660 a warm plan took 53-94 iterations on `case13659_pegase`, with five factorizations and 10-14 triangular solves each, and 17-41 on `case19402_goc`.
+The figures here are replays of consecutive stored horizons of the secure day from 16:45, seed 20001, with five intervals. They have 200 feeders unless stated, and
+their rows come from the 250-750 outages that have a finding. Times are of one thread on a busy machine.
+
+**Cause.** The warm barrier of 0.03 was 100-300 $/h per inequality at the cost weight that N-1 rows need. The first step removed all residuals at that barrier, so it went to the
+center of the feasible set: 0.58 pu of voltage and 2,400 pu of P in all. The run was in effect cold. It then had to follow the central path down with steps of 0.1-0.3, which a few
+dozen of 400,000 inequalities shortened. The least inertia correction left the matrix almost singular, and its search cost three further factorizations per iteration.
+
+## Design
+
+`plan/homotopy.py` shifts every slack and multiplier of the last solution until their product is a large barrier. Each step then lowers the residuals by the same factor as the barrier.
+
+| One change, as the iterations until a barrier of 1 $/h | `case10192_epigrids` | `case19402_goc` | `case13659_pegase` |
+|---|---|---|---|
+| The last barrier of 1 $/h, with one pair's overshoot of 2; of 30 and a proximal term | 15; none in 15 | | ; none in 20 |
+| A shift to 300 $/h | 8-9 | 13-15 | 25-28 |
+| Also a fixed regularization of 4 instead of about the least, which is 0.7-1; of 10 | | | 9-14; 9-13 |
+| Also a shift to 2,000-3,000 $/h; to 30,000 | 5-6; 12 | 8-12; none in 22 | 7-11; none in 22 |
+| The same with all residuals removed in each step | 10 against 6 | 11 against 9 | 11-13 against 7-11 |
+| Without the second-order correction | 8 against 4 | 23 against 16 | 19-28 against 10-15 |
+| A voltage's slack in pu, and not in units of 0.04 pu: all iterations of four plans | 60 against 54 | 76 against 65 | 135 against 105 |
+
+- **The end.** A nonconvex plan gains 0.03% per iteration for a hundred iterations, by moves that its linear N-1 rows do not survive. Without a growing regularization,
+  such a run never reached an imbalance of 0.01 pu. With it, three or four steps do. A growing proximal term alone did not suffice, because it hardly resists a change of voltages.
+- **Violated rows** get their excesses before the shift. One plan with 2,400 feeders, whose rows were violated by 3.3 pu, took 19 iterations instead of 40.
+- **The Krylov tolerance** is a tenth of the primal error, and at most 1e-5 of the load. Only the relative tolerance took 3-4 solves per iteration instead of 4-7 on the large networks,
+  but most runs of a small one with reserves failed.
+- **A cold plan** gets its rows from two screenings, each followed by such a run, and a third after publication. Before, the passes for unpriced excesses had added two to its one by mistake.
+  The cost after a screening is 3-18% above the last one's with one pass, and 0.1-2% with two.
+
+| Also tried | Result |
+|---|---|
+| A proximal term about the last solution's Q, of 0.5 $/h per Mvar² | Equal iterations, and a cost 0.4% higher |
+| A proximal weight on only the generators; slacks in units of each device's range | Within the noise |
+| A second direction with raised multipliers after a step below 0.5 | A third fewer iterations, at half as much work again for each |
+| More damping after each short step | No gain, and two failures: the residuals can then not be removed |
+| A new shift after three short steps | No gain on the large networks, and mixed on small ones |
+
+## Result
+
+The *true cost* is that of all intervals with the penalties of a screening of the plan. It differs from the plan's own by up to 5%, and once by 24%, because of the rows' errors.
+
+| Consecutive warm plans | Iterations: before; after | Factorizations | Solves | CPU seconds | True cost, after over before |
+|---|---|---|---|---|---|
+| `case10192_epigrids`, four | 68; 59 | 69; 59 | 713; 403 | 10.3; 7.5 | +0.04%, +0.02%, +0.03%, 0.00% |
+| `case19402_goc`, four | 116; 57 | 330; 61 | 1,432; 382 | 54; 14 | -9%, -0.1%, +0.1%, +0.1% |
+| `case13659_pegase`, four | 230; 67 | 1,049; 71 | 2,485; 266 | 78; 12 | -0.1%, -0.2%, +0.9%, +0.4% |
+| The same with 2,400 feeders, two | 181; 42 | 831; 49 | 2,214; 283 | 78; 11 | -15%, -4% |
+
+The first plan of each row starts from its own version's cold plan. On `case10192_epigrids` the final barrier is now 0.1-0.2 $/h instead of 0.003-0.03, which explains that row's costs.
+On the others it was 0.02-1 $/h before as well.
