@@ -12,11 +12,18 @@
 |---|---|
 | The lower price applied to all intervals, so an infeasible peak two hours ahead cost a feasible drop before it | It begins with the first interval that sheds |
 | An offer above half the price of lost load counted as shedding | The interval must shed load |
-| Only the ramp margin needed the shedding | A run without margins comes first. A drop with only 0.01 MW to spare, the plan's tolerance, was still lost |
+| Only the ramp margin needed the shedding | A run without margins comes first. It planned at the very limit, which a setpoint missed by 0.3 kW, so it now keeps 5% of a ramp's own margin |
 | A unit that an N-1 limit holds counted as withheld, and the lower price followed the failed attempts | The first run stands |
 | A battery with a ramp limit was ramped to 0 MW for a lost interval | It is not idle there, so the plan may count on energy from that interval's surplus |
 
 The rule is a heuristic. Of that test's 123 random loops, 15 now fail later than with b9ffad89, and 2 earlier instead of 6. One of those is `test_first_drop_is_published_although_the_second_is_lost`. Another loop sheds 15.8 MW instead of 5.0.
+
+**Failed attempt: prices alone.** If every later surplus is cheaper than earlier shedding, one further run replaces the rule. But such a plan prepares for the whole peak, and so gives up the drop that an unprepared dispatch follows.
+Of the 123 loops, 6 then failed earlier than with b9ffad89 instead of 2, and 11 earlier than without advisory rows instead of 6.
+
+**Those two loops** were traced, and neither has a schedule in the plan's model. In the first, b9ffad89's battery happened to run empty at the drop, which overrides its ramp limit. In the second, the plan raises the losses to gain 0.39 MW of ramp, and falls 0.4 kW short.
+
+**Near the limit.** Of 24 loops with 0 to 0.05 MW to spare, b9ffad89 loses the drop in 20. It was lost in 9 without the remaining margin, and is lost in 2, both with 0.003 MW.
 
 **Open.** The rule does not cover batteries. Seed 2418 of the closed loops still sheds load and then loses an interval. It was not traced, and is an expected failure.
 

@@ -319,7 +319,6 @@ def test_load_that_only_the_margin_sheds_does_not_cost_the_drop_after_it(tmp_pat
     assert read_column(results[3], "generators", "p_mw")[1] == pytest.approx(0, abs=0.5)
 
 
-@mark_known_failure("a binding setpoint misses its plan by the plan's tolerance", AssertionError)
 def test_drop_with_a_hundredth_of_a_megawatt_to_spare_is_published(tmp_path):
     fields = "mpc.bus(2, 3) = 100; mpc.gen(1, 9) = 130; mpc.gen(2, 9) = 20; mpc.gen(3, 9) = 0;"
     fields += "mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 300 0; 2 0 0 2 300 0];"
@@ -327,7 +326,7 @@ def test_drop_with_a_hundredth_of_a_megawatt_to_spare_is_published(tmp_path):
     assert list_failed_intervals(grid, [1, 1, 1.1999] + [0.8] * 45, count=4) == []
 
 
-@mark_known_failure("the plan gives up a feasible drop before an infeasible one", AssertionError)
+@mark_known_failure("only a battery that runs empty can follow the first drop", AssertionError)
 def test_first_drop_is_published_although_the_second_is_lost(tmp_path):
     fields = """
     mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 1.05 0.95; 2 2 140 14 0 0 1 1 0 138 1 1.05 0.95];

@@ -2,9 +2,10 @@
 
 import pytest
 
+from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.synthetic.generate import generate_grid
 from testbed.grids import write_grid_directory
-from testbed.service import format_interval, run_forecast
+from testbed.service import format_interval, run_forecast, run_tdopf, wait_for_result
 
 MODEL = """\
 New Circuit.f basekv=12.47 bus1=src MVAsc3=2000 MVAsc1=2000
@@ -88,6 +89,19 @@ def test_wider_limit_does_not_move_a_bus_voltage_out_of_reach(
     rows = dict.fromkeys(range(first_index, 5), wider)
     counts = run_intervals(f"{settings}max_voltage_change_pu = 0.005\n", [own.encode()] * 6, rows, load_model)
     assert counts == [int(index in rows) for index in range(6)]
+
+
+def test_result_with_a_bounded_bus_voltage_verifies_and_replays(run_intervals, client, cluster, tmp_path):
+    table = "feeder,element,voltage_max_pu\nf,limits,{}\n"
+    run_intervals("max_voltage_change_pu = 0.005\n", [table.format(1.01).encode()], {0: table.format(1.05)}, 1)
+    grid = read_grid_definition(tmp_path / "positions").header.name
+    result = client.get_result(grid, "latest")
+    replay = wait_for_result(client, client.replay_case(grid, "latest"))
+    for each in (result, replay):
+        assert 1.011 < each.read_table("boundaries").vm_pu[0] < 1.014
+    result.download_files(tmp_path / "result")
+    run_tdopf("export", "forecast", grid, "--output", tmp_path / "table", cluster=cluster)
+    run_tdopf("verify", tmp_path / "positions", tmp_path / "result", "--forecast", tmp_path / "table")
 
 
 def test_bus_voltage_is_not_bounded_where_the_rows_need_it(run_intervals):

@@ -106,6 +106,7 @@ class Horizon:
     surplus_price_factor: FloatArray | float = 1.0  # Of the price of lost load, per interval.
     has_priced_duties: bool = False  # The feeders may exceed their normal limits, so no duty bounds a binding setpoint.
     has_margins: bool = False  # The advisory intervals allow for the errors of the plan; see ``plan/margins.py``.
+    has_setpoint_errors: bool = False  # A setpoint misses its plan, so the ramps keep a few kW even without margins.
 
 
 @dataclass(frozen=True, slots=True)

@@ -110,6 +110,7 @@ def build_horizon(
         model_p_max_mw=header.transmission.generators.p_max_mw,
         has_priced_duties=settings.emergency_limits is not None,
         has_margins=True,
+        has_setpoint_errors=True,
     )
 
 

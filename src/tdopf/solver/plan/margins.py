@@ -12,6 +12,7 @@ from tdopf.model.plan import Horizon
 # A binding setpoint follows an offer, and so misses the planned one by about the plan's tolerance.
 _TOLERANCE_MW = 0.01
 _RAMP_FRACTION, _LARGEST_RAMP_FRACTION = 1e-3, 0.02
+_SMALLEST_MARGIN_FRACTION = 0.05  # Of a ramp's own margin, for a plan that would shed load with all of it.
 _ENERGY_FRACTION, _LARGEST_ENERGY_FRACTION = 5e-4, 5e-3
 # Of a change of a reduced feeder's net load. Within this range, it is like ``_STORAGE_FRACTION_RANGE``.
 _DRAW_FRACTION_RANGE = (0.005, 0.04)
@@ -35,8 +36,10 @@ def estimate_draw_errors(net_load_mw: FloatArray, loss_fraction: FloatArray) -> 
 def compute_ramp_margin(horizon: Horizon, reach_mw: FloatArray, draw_error_mw: float) -> FloatArray:
     """Return the MW by which an advisory ramp is smaller than ``reach_mw``."""
     own_mw = np.minimum(_TOLERANCE_MW + _RAMP_FRACTION * reach_mw, _LARGEST_RAMP_FRACTION * reach_mw)
+    if not horizon.has_margins:
+        return horizon.has_setpoint_errors * _SMALLEST_MARGIN_FRACTION * own_mw
     share = (_SHARE_FACTOR * reach_mw / (reach_mw[np.isfinite(reach_mw)].sum() or 1.0)).clip(max=1)
-    return horizon.has_margins * (own_mw + np.minimum(share * draw_error_mw, _LARGEST_DRAW_RAMP_FRACTION * reach_mw))
+    return own_mw + np.minimum(share * draw_error_mw, _LARGEST_DRAW_RAMP_FRACTION * reach_mw)
 
 
 def compute_energy_margin(horizon: Horizon, rated_mw: FloatArray, draw_error_mw: FloatArray) -> FloatArray:
