@@ -15,6 +15,7 @@ from tdopf.solver.contingency.lane_state import (
     FAILED,
     RUNNING,
     STARTING,
+    IntactSensitivities,
     LaneCases,
     LaneControls,
     LaneState,
@@ -27,6 +28,7 @@ from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, co
 _STEP_LIMIT = 40
 _SWITCHING_ROUND_LIMIT = 3  # Per step.
 _RETURN_COUNT_MAX = 100  # Within int8.
+_SIGNIFICANT_DERIVATIVE = 1e-4  # Relative to a site's own dQ/dV. Smaller ones do not predict which sites reach a limit.
 NEVER_RETURNS = -1  # The ``return_count`` of a site that is lost or has no range.
 
 
@@ -65,6 +67,18 @@ def _get_derivative(controls: LaneControls, lane: int, site: Any, moved_site: An
     return value
 
 
+@compile_inline
+def _count_significant_panels(intact: IntactSensitivities, site: Any) -> Any:
+    if intact.significant_count[site] < 0:
+        matrix, panel_count, count = intact.demand_by_setpoint, intact.significant_panels.shape[1], 0
+        threshold = _SIGNIFICANT_DERIVATIVE * abs(matrix[site, site])
+        for panel in range(panel_count):
+            derivatives, intact.significant_panels[site, count] = load_lanes(matrix, site * panel_count + panel), panel
+            count += (compare_greater(derivatives, threshold) | compare_greater(-threshold, derivatives)) != 0
+        intact.significant_count[site] = count
+    return intact.significant_count[site]
+
+
 @compile_subroutine
 def _move_setpoints(controls: LaneControls, vectors: LaneVectors, lane: int, sites: Any) -> None:
     """Add ``limited_step`` to the setpoints of ``sites``, and predict the change of Q."""
@@ -76,9 +90,9 @@ def _move_setpoints(controls: LaneControls, vectors: LaneVectors, lane: int, sit
         vectors.is_moved[site] = True
         first, second = first + by_setpoint[lane, 0, site] * step, second + by_setpoint[lane, 1, site] * step
         third, fourth = third + by_setpoint[lane, 2, site] * step, fourth + by_setpoint[lane, 3, site] * step
-        for entry in range(intact.panel_start[site], intact.panel_start[site + 1]):
+        for entry in range(_count_significant_panels(intact, site)):
             keep_loop_rolled()
-            panel = intact.significant_panels[entry]
+            panel = intact.significant_panels[site, entry]
             derivatives = load_lanes(intact.demand_by_setpoint, site * panel_count + panel)
             store_lanes(change, panel, load_lanes(change, panel) + step * derivatives)
     for panel in range(panel_count):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from tdopf.lanes import LANE_COUNT, compare_greater, convert_lanes, load_lanes, store_lanes
+from tdopf.lanes import LANE_COUNT, convert_lanes, load_lanes, store_lanes
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray, expand_counts
 from tdopf.solver.contingency.block_lu import (
     LaneFactors,
@@ -54,12 +54,10 @@ from tdopf.solver.contingency.sites import (
 from tdopf.solver.contingency.sweep import SweepFactors, run_sweep
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.options import ContingencyOptions
-from tdopf.solver.transmission.formulation import UnsignedArray
 
 _QUEUE_LENGTH = 512  # Cases whose sensitivities are held at once: about 16 bytes for each case and controlled site.
 _FINISHED_LANE_COUNT_MIN = 12  # At which the finished lanes are examined and refilled.
 _NEGLIGIBLE_MISMATCH_PU = 1e-12  # Of the operating point. Smaller ones would become subnormal in float32.
-_SIGNIFICANT_DERIVATIVE = 1e-4  # Relative to a site's own dQ/dV. Smaller ones do not predict which sites reach a limit.
 
 
 class FinishedLanes(NamedTuple):
@@ -214,21 +212,8 @@ def _compute_intact_sensitivities(
     transposed: LaneFactors, demand_columns: sparse.csc_array, rows: IntegerArray
 ) -> IntactSensitivities:
     matrix = solve_sparse_columns(transposed, demand_columns, rows, first_axis=1)[:, 0]
-    start, panels = np.zeros(len(rows) + 1, np.uint32), np.empty(matrix.size // LANE_COUNT, np.uint32)
-    _list_significant_panels(matrix, start, panels)
-    return IntactSensitivities(matrix, start, panels[: start[-1]])
-
-
-@compile_in_place
-def _list_significant_panels(matrix: SingleArray, start: UnsignedArray, panels: UnsignedArray) -> None:
-    count, panel_count = 0, matrix.shape[1] // LANE_COUNT
-    for site in range(len(matrix)):
-        threshold = _SIGNIFICANT_DERIVATIVE * abs(matrix[site, site])
-        for panel in range(panel_count):
-            derivatives = load_lanes(matrix, site * panel_count + panel)
-            panels[count] = panel
-            count += (compare_greater(derivatives, threshold) | compare_greater(-threshold, derivatives)) != 0
-        start[site + 1] = count
+    panels = np.empty((len(rows), matrix.shape[1] // LANE_COUNT), np.uint32)
+    return IntactSensitivities(matrix, np.full(len(rows), -1, np.int32), panels)
 
 
 @compile_in_place

@@ -69,8 +69,9 @@ class IntactSensitivities(NamedTuple):
     """Axes of controlled sites are padded to whole panels; see ``dense_lu``."""
 
     demand_by_setpoint: SingleArray  # [site whose voltage changes, site]
-    panel_start: UnsignedArray  # Each of its rows' first index in ``significant_panels``.
-    significant_panels: UnsignedArray
+    # Each of its rows' panels with a significant derivative. Their count is -1 until the row's first use.
+    significant_count: IndexArray
+    significant_panels: UnsignedArray  # [site, entry]
 
 
 class LaneControls(NamedTuple):
