@@ -115,11 +115,25 @@ def test_coarse_query_takes_fewer_steps_and_keeps_the_values_of_watched_pairs():
     query = ScreeningQuery(outages, -0.3, watched_terminals=np.column_stack([outages[::9], 2 * outages[::9] % 101]))
     screeners = [OutageScreener(point, ContingencyOptions()) for _ in range(2)]
     exact, coarse = (each.screen_outages(replace(query, is_coarse=bool(index))) for index, each in enumerate(screeners))
-    assert screeners[1].work_counts["lane_steps"] < 0.8 * screeners[0].work_counts["lane_steps"]
+    assert screeners[1].work_counts["lane_steps"] < 0.7 * screeners[0].work_counts["lane_steps"]
     assert len(exact.watched_flows.outage) > 20 and encode_value(coarse.watched_flows) == encode_value(
         exact.watched_flows
     )
-    assert coarse.flows.power_mva == pytest.approx(exact.flows.power_mva, abs=0.02)
+    assert coarse.flows.excess == pytest.approx(exact.flows.excess, abs=1e-3)
+
+
+def test_coarse_query_of_a_small_network_is_exact():
+    point = solve_public_point("118_ieee")
+    query = ScreeningQuery(list_outage_indices(point.network), -0.3)
+    exact, coarse = (OutageScreener(point).screen_outages(each) for each in (query, replace(query, is_coarse=True)))
+    assert encode_value(coarse) == encode_value(exact)
+
+
+def test_coarse_query_finds_the_same_outages_without_a_power_flow():
+    point = solve_public_point("300_ieee")
+    screener, query = OutageScreener(point, ContingencyOptions()), ScreeningQuery(list_outage_indices(point.network))
+    exact, coarse = (screener.screen_outages(each).outages for each in (query, replace(query, is_coarse=True)))
+    assert (~exact.is_converged).sum() > 50 and np.array_equal(coarse.is_converged, exact.is_converged)
 
 
 def test_first_step_corrects_the_mismatches_of_the_operating_point():

@@ -47,7 +47,7 @@ class ScreeningQuery:
     # if the outage affects their island.
     watched_terminals: IntegerArray = field(default_factory=_create_empty_pairs)
     watched_buses: IntegerArray = field(default_factory=_create_empty_pairs)
-    is_coarse: bool = False  # Outages without a watched pair are solved only to a tenth of the reactive tolerance.
+    is_coarse: bool = False  # Outages without a watched pair may stop at ``coarse_mismatch_tolerance_pu``.
     # Distinct outage indices, whose margins against a collapse are measured at this fraction of each outage.
     margin_outages: IntegerArray = field(default_factory=_create_empty_indices)
     margin_fraction: float = 1.0

@@ -35,6 +35,9 @@ NEVER_RETURNS = -1  # The ``return_count`` of a site that is lost or has no rang
 class LaneSettings(NamedTuple):
     """See ``ContingencyOptions``."""
 
+    mismatch_tolerance_pu: float
+    coarse_mismatch_tolerance_pu: float
+    coarse_step_limit: int
     divergence_mismatch_pu: float
     switching_mismatch_pu: float
     reactive_tolerance_pu: float
@@ -209,9 +212,11 @@ def update_controls(state: LaneState, settings: LaneSettings) -> None:
         mismatch = error = 1.0 * vectors.mismatch[lane]
         for site in controls.limited[lane, : controls.limited_count[lane]]:
             error = max(error, abs(controls.demand[site] - _get_active_limit(cases, controls, lane, site)))
+        is_coarse = cases.is_coarse[lane] and cases.iteration_count[lane] <= settings.coarse_step_limit
+        tolerance_pu = settings.coarse_mismatch_tolerance_pu if is_coarse else settings.mismatch_tolerance_pu
         if not mismatch < settings.divergence_mismatch_pu:
             cases.status[lane] = FAILED
-        elif error < cases.mismatch_tolerance_pu[lane] and not _switch_modes(state, settings, lane, True):
+        elif error < tolerance_pu and not _switch_modes(state, settings, lane, True):
             cases.status[lane] = CONVERGED if _is_stable(cases, controls, lane) else FAILED
         elif cases.iteration_count[lane] >= _STEP_LIMIT:
             cases.status[lane] = FAILED

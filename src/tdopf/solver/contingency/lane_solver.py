@@ -74,7 +74,7 @@ class _Queue(NamedTuple):
 
     order: IntegerArray  # In which the lanes take them.
     case: IntegerArray
-    mismatch_tolerance_pu: FloatArray
+    is_coarse: BoolArray
     lost_range: IntegerArray
     port_row: IntegerArray
     port_site: IndexArray
@@ -111,19 +111,17 @@ class LaneSolver:
         lower_by_column = self._factors.lower.take(order.column_block, axis=0).take([0, 2, 1, 3], axis=1)
         self._sweep = SweepFactors(self._factors, order, lower_by_column, base_step)
 
-    def solve_cases(
-        self, cases: Cases, indices: IntegerArray, tolerance_pu: FloatArray
-    ) -> Iterator[FinishedLanes | None]:
+    def solve_cases(self, cases: Cases, indices: IntegerArray, is_coarse: BoolArray) -> Iterator[FinishedLanes | None]:
         """Yield those of the cases ``indices`` that converge, or None, after each sweep. None of them may be inverted.
 
-        ``tolerance_pu`` is the largest mismatch of each of ``cases``.
+        ``is_coarse`` has an entry for each of ``cases``; see ``ScreeningQuery``.
         """
         network, sources = self._island.network, self._island.sources._replace(base_demand=self._base_demand)
         vectors, lanes, _ = state = allocate_lane_state(self._island, self._intact, self._sites.intact_limits)
         # Neighbours in the elimination order share most of their paths.
         indices = indices[np.argsort(self._island.graph.row_of_bus[cases.port_bus[indices]].min(axis=1), kind="stable")]
         parts = np.array_split(indices, -(-len(indices) // _QUEUE_LENGTH))
-        queues = (self._build_queue(cases, part, tolerance_pu[part]) for part in parts)
+        queues = (self._build_queue(cases, part, is_coarse[part]) for part in parts)
         queue, position, waiting_count = next(queues), 0, len(indices)
         while waiting_count:
             stop = _start_cases(sources, self._sites, queue, position, state, self._settings)
@@ -157,7 +155,7 @@ class LaneSolver:
         substitute_backward(pattern, island.factors, vector)
         return base_step, island.sources.base_demand + vector.ravel() @ self._demand_columns
 
-    def _build_queue(self, cases: Cases, indices: IntegerArray, tolerance_pu: FloatArray) -> _Queue:
+    def _build_queue(self, cases: Cases, indices: IntegerArray, is_coarse: BoolArray) -> _Queue:
         island, sources, changes = self._island, self._island.sources, list_port_changes(self._island, cases, indices)
         counts = cases.change_start[indices + 1] - cases.change_start[indices]
         owner, offset = expand_counts(counts)
@@ -187,7 +185,7 @@ class LaneSolver:
         step_size = np.abs(power).max(axis=1) * np.abs(changes.inverse @ gain[..., 4:]).max(axis=(1, 2))
         return _Queue(
             order=np.argsort(-np.floor(np.log10(step_size + _NEGLIGIBLE_MISMATCH_PU)), kind="stable"),
-            mismatch_tolerance_pu=tolerance_pu,
+            is_coarse=is_coarse,
             case=indices,
             lost_range=cases.lost_range[indices],
             port_row=changes.row,
@@ -232,7 +230,7 @@ def _start_cases(
         if (lane_bits >> lane) & 1 and position < stop:
             index = queue.order[position]
             cases.case[lane], cases.iteration_count[lane] = queue.case[index], 0
-            cases.mismatch_tolerance_pu[lane] = queue.mismatch_tolerance_pu[index]
+            cases.is_coarse[lane] = queue.is_coarse[index]
             _load_sources(sources, sites, queue, index, state, lane)
             _load_ports(queue, index, state, lane)
             cases.status[lane] = STARTING if plan_setpoints(state, settings, lane, True) else FAILED

@@ -50,7 +50,7 @@ class LaneCases(NamedTuple):
     status: IntegerArray
     case: IntegerArray
     iteration_count: IntegerArray
-    mismatch_tolerance_pu: FloatArray
+    is_coarse: BoolArray
     port_row: IntegerArray  # [2 * lane + port]
     open_terminal: IntegerArray
     lost_shunt: ComplexArray
@@ -142,7 +142,7 @@ def allocate_lane_state(island: Island, intact: IntactSensitivities, intact_limi
         status=np.full(LANE_COUNT, IDLE),
         case=np.zeros(LANE_COUNT, np.int64),
         iteration_count=np.zeros(LANE_COUNT, np.int64),
-        mismatch_tolerance_pu=np.zeros(LANE_COUNT),
+        is_coarse=np.zeros(LANE_COUNT, bool),
         port_row=np.zeros(2 * LANE_COUNT, np.int64),
         open_terminal=np.zeros(2 * LANE_COUNT, np.int64),
         lost_shunt=np.zeros(2 * LANE_COUNT, complex),

@@ -42,8 +42,6 @@ from tdopf.solver.transmission.formulation import build_formulation
 
 _SMALLEST_TERM, _MARGIN_TERM_LIMIT = 1e-3, 100  # Of the gradient of each margin.
 
-# The mismatch of a coarse power flow, over the reactive tolerance. That makes it exact in a small network.
-_COARSE_TOLERANCE_RATIO = 0.1
 _Steps = Generator[None, None, list[ScreeningFindings]]  # It yields after each step, and returns parts of the findings.
 
 
@@ -82,16 +80,11 @@ class OutageScreener:
         states = consume_states and StateAssembler(self._point, self._builder.graph, cases, consume_states)
         is_solved, slack_pu, parts = ~cases.is_energised, np.zeros(len(cases.outage)), []
         watched = np.append(query.watched_terminals[:, 0], query.watched_buses[:, 0])
-        tolerance_pu = np.full(len(cases.outage), self._options.mismatch_tolerance_pu)
-        if query.is_coarse:
-            coarse_pu = max(
-                _COARSE_TOLERANCE_RATIO * self._options.reactive_tolerance_pu, self._options.mismatch_tolerance_pu
-            )
-            tolerance_pu[~np.isin(cases.outage, watched)] = coarse_pu
+        is_coarse = query.is_coarse & ~np.isin(cases.outage, watched)
         for label in np.unique(cases.island[~is_solved]).tolist():
             island = self._get_island(label)
             collector = FindingsCollector(self._point, island, cases, query)
-            for finished in self._solve_cases(label, cases, tolerance_pu, is_solved):
+            for finished in self._solve_cases(label, cases, is_coarse, is_solved):
                 yield None
                 if finished is None:
                     continue
@@ -189,14 +182,14 @@ class OutageScreener:
         return FallbackSolver(self._point, self._model, self._builder, self._options)
 
     def _solve_cases(
-        self, label: int, cases: Cases, tolerance_pu: FloatArray, is_solved: BoolArray
+        self, label: int, cases: Cases, is_coarse: BoolArray, is_solved: BoolArray
     ) -> Iterator[FinishedLanes | None]:
         """Yield the island's solutions, which the caller marks in ``is_solved``, and None after each step."""
         island, is_member = self._get_island(label), cases.island == label
         if len(indices := np.flatnonzero(is_member & ~cases.is_inverted)):
             if label not in self._lane_solvers:
                 self._lane_solvers[label] = LaneSolver(island, self._options, self.work_counts)
-            yield from self._lane_solvers[label].solve_cases(cases, indices, tolerance_pu)
+            yield from self._lane_solvers[label].solve_cases(cases, indices, is_coarse)
         for case in np.flatnonzero(is_member & ~is_solved).tolist():
             self.work_counts["fallbacks"] += 1
             if solution := self._fallback.solve_case(island, cases, case):
