@@ -108,6 +108,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [The time of one iteration on hard networks](decisions/iteration-time.md)
 - [Partial screenings within one run](decisions/partial-screenings.md)
 - [The warm run of a large secured plan](decisions/plan-homotopy.md)
+- [The memory traffic and the serial parts of a screening](decisions/screening-traffic.md)
 
 ### Models and files
 

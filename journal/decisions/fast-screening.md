@@ -1,5 +1,7 @@
 # Screening every outage in SIMD lanes
 
+[The memory traffic](screening-traffic.md) later changed the sweep, the refilling of lanes and the fallback's factorization.
+
 All times are CPU on a shared 32-core AMD EPYC with AVX-512, at a load of 35 to 95. A sweep is bound by memory, so its neighbours matter: the same run of
 case10192_epigrids took between 0.19 and 0.60 ms per outage. Ranges are three runs. Nothing was timed on an idle machine, or on 32 workers.
 
