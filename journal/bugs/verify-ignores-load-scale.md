@@ -7,5 +7,6 @@
 **Cause.** The digest omits optional columns, and the check used its own recomputed values without comparing them.
 
 **Fix.** Both columns are compared with those values. The manual now names the columns that only repeat an input, and are not compared.
+The first version refused a result of b9ffad89 with a measurement and an open switch, whose `disconnected_mw` lacks the scale. That column is therefore not compared for another model digest, which already has a warning.
 
-**Test.** `test_edited_live_column_is_rejected`.
+**Tests.** `test_edited_live_column_is_rejected` and the next.

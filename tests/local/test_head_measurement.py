@@ -224,3 +224,10 @@ def test_edited_live_column_is_rejected(grid, column, value):
     assert [(each.feeder, each.limit) for each in verify_result(grid, forecast, edited).violations] == [("f", column)]
     earlier = edit_table(files, "boundaries", lambda frame: frame.drop(columns=column))
     assert verify_result(grid, forecast, earlier).passed
+
+
+def test_earlier_result_may_state_its_disconnected_load_without_the_scale(grid):
+    forecast = parse_rows(grid, "f,feeder,1.3", "f,line.switch,,,false")
+    files = solve_grid(grid, forecast, process_count=1, model_digest="of an earlier import")
+    files = edit_table(files, "boundaries", lambda frame: frame.assign(disconnected_mw=1.0))
+    assert verify_result(grid, forecast, files).passed

@@ -167,16 +167,22 @@ def verify_result(
         live_columns = build_live_columns(live_states)
         stated = decode_optional_columns(files, BOUNDARIES.file_name, dict.fromkeys(live_columns, float))
         names = transmission[BOUNDARIES.name]["feeder"]
-        violations += verify_live_columns(names, stated, header.feeder_names, live_columns)
+        misstated = verify_live_columns(names, stated, header.feeder_names, live_columns)
+        if misstated and _is_of_another_model(summary, grid):  # b9ffad89 has other rules for disconnected_mw.
+            misstated = [each for each in misstated if each.limit != "disconnected_mw"]
+        violations += misstated
     return replace(report, violations=(*report.violations, *violations))
 
 
 def _get_comparable_secondary_cost(summary: Mapping[str, Any], grid: Grid) -> float | None:
     """A stored model of format version 1 has no secondary costs, whereas its grid directory has them by default."""
     cost = summary.get("secondary_cost")
-    if cost == 0 and (model_digest := summary.get("model_digest")) and model_digest != compute_grid_digest(grid):
-        return None
-    return cost
+    return None if cost == 0 and _is_of_another_model(summary, grid) else cost
+
+
+def _is_of_another_model(summary: Mapping[str, Any], grid: Grid) -> bool:
+    """That includes the same files as an earlier release imported them."""
+    return bool(model_digest := summary.get("model_digest")) and model_digest != compute_grid_digest(grid)
 
 
 def verify_result_directory(
