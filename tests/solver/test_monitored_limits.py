@@ -30,5 +30,5 @@ def test_emergency_limit_leaves_the_warm_start_once_it_is_distant(tmp_path):
     warm_starts, replies = zip(*solve_cases(grid, [1.0, 1.0, 0.1, 0.1, 1.0]), strict=True)
     assert [bool(reply[Reply.UNAVOIDABLE_KINDS]) for reply in replies] == [True, True, False, False, True]
     emergency_counts = [_get_counts(each)[2] for each in warm_starts]
-    assert emergency_counts[3] < emergency_counts[1] == emergency_counts[4]
+    assert emergency_counts[2] == emergency_counts[3] == 0 < emergency_counts[1] == emergency_counts[4]
     assert replies[4][Reply.DRAW_P] == pytest.approx(replies[1][Reply.DRAW_P], rel=1e-6)

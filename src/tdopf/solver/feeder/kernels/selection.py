@@ -4,7 +4,7 @@ from tdopf.solver.feeder.kernels.context import SheddingStatus, get_context, get
 from tdopf.solver.feeder.kernels.excesses import Revision, revise_bands, write_pricing
 from tdopf.solver.feeder.kernels.inequalities import evaluate_inequalities
 from tdopf.solver.feeder.kernels.layout import EMERGENCY_GAP, INEQUALITIES_PER_CONTROL, REACH, SOFTNESS, unpack_arrays
-from tdopf.solver.feeder.kernels.limits import mark_near_limits
+from tdopf.solver.feeder.kernels.limits import count_monitored, mark_near_limits, mark_nearest_ports
 from tdopf.solver.feeder.kernels.soft_pairs import solve_soft_pair
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
@@ -66,22 +66,23 @@ def _inherit_pairs(arrays: PackedArrays, saved_count: int) -> None:
 def add_near_limits(arrays: PackedArrays) -> None:
     """Make the marked limits, and all others that could soon bind, the inequalities.
 
-    An emergency limit remains one only if its normal limit does.
+    An emergency limit remains one only if its normal limit is marked or near.
     """
     _, problem, iterate, _, work = unpack_arrays(arrays)
     mark_near_limits(arrays, True)
     context, saved_count, is_monitored = get_context(arrays), _save_pairs(arrays), work.is_monitored
-    monitored, count, emergency_count = context.index_buffer[0], 0, 0
-    hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    source = saved_count - len(iterate.emergency_rows)
+    monitored, emergency_limits, count, emergency_count = context.index_buffer[0], context.index_buffer[1], 0, 0
+    for key in context.previous_keys[saved_count - len(iterate.emergency_rows) : saved_count]:
+        emergency_limits[emergency_count] = key - _EMERGENCY_KEY_OFFSET
+        emergency_count += is_monitored[key - _EMERGENCY_KEY_OFFSET]
+    mark_nearest_ports(arrays)
     for limit in range(len(is_monitored)):
-        has_emergency_row = source < saved_count and context.previous_keys[source] == _EMERGENCY_KEY_OFFSET + limit
-        source += has_emergency_row
         if is_monitored[limit]:
-            if has_emergency_row:
-                context.index_buffer[1, emergency_count], emergency_count = hard_count + count, emergency_count + 1
             monitored[count], count = limit, count + 1
     resize_inequalities(arrays, count, emergency_count)
+    hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
+    for index in range(emergency_count):
+        iterate.emergency_rows[index] = hard_count + count_monitored(arrays, emergency_limits[index])
     _inherit_pairs(arrays, saved_count)
 
 
