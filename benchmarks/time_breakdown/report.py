@@ -26,7 +26,8 @@ class Window(NamedTuple):
     @classmethod
     def from_outcome(cls, outcome: Outcome) -> Self:
         summary = json.loads(outcome.files["summary.json"])
-        plan_iteration_count = sum(int(stage.split(":")[-1]) for stage in summary["solve_path"] if "plan_" in stage)
+        stages = (stage.split(":") for stage in summary["solve_path"] if stage.startswith("plan_"))
+        plan_iteration_count = sum(int(count) for name, _, count in stages if name != "plan_calibration")
         outage_count = (summary.get("security_details") or {}).get("outage_count", 0)
         return cls(outcome.started_at, outcome.started_at + outcome.elapsed_seconds, plan_iteration_count, outage_count)
 
