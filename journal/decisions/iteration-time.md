@@ -15,6 +15,8 @@ Each such feeder also repeated its standalone solves in every START.
 An emergency limit now leaves with its normal limit, at a START, a RESTART and in a warm start. On `case13659_pegase`, 50 rounds of steps took 4.6 s instead of 5.7, and the rounding 0.47 s instead of 0.70.
 On the as-found day of `case10192_epigrids`, Ckt24 has 604 monitored limits instead of 4,020, and seven warm forecasts from 12:35 took 127 iterations against 128, at costs within 3 $/h.
 
+It also leaves if its normal limit is monitored only as its chunk's nearest, since one such limit repeats the standalone solves. The figures above predate that rule, whose own gain was not measured.
+
 **Rejected: dropping distant limits within a run,** whenever a barrier of at most 3e-4 falls. A cold run at 12:30 then took 48 iterations instead of 23, and four forecasts of `case19402_goc` without N-1 took 66 instead of 59.
 The likely cause is that thousands of distant limits outweigh the barrier terms of a free Q, so that dropping them moves the central path.
 
@@ -45,3 +47,48 @@ On `case19402_goc`, 1.35 s of one solve were SuperLU, for the causes of shed loa
 | The susceptances of the buses without a regulator | 27, with that ordering | 23 | 7 |
 
 An ordering computed once would save another 10-25 ms each, and was not built.
+
+## Rejected: fewer Newton steps within a round
+
+A feeder's further steps add 35-100% to its factorizations. A primal residual above `feeder_primal_tolerance` times the barrier, or `largest_decrease`, demands most of them.
+The work below is the steps' factorizations, weighted by each feeder's cost, in 15 paired warm forecasts of the as-found day.
+
+| Options | Work | Iterations |
+|---|---|---|
+| The defaults | 32.6 | 476 |
+| `feeder_primal_tolerance` 30 instead of 3 | 30.5 | 487 |
+| `feeder_primal_tolerance` 200 | 28.7 | 471 |
+| `largest_decrease` 5 instead of 2 | 31.3 | 499 |
+| `largest_decrease` 20 | 33.4 | 603 |
+| `priced_step_factor` 1 instead of 3 | 34.3 | 526 |
+
+The best of them, a tolerance of 200, then ran in consecutive forecasts without N-1.
+
+| Grid | Forecasts | Work, at 3 and at 200 | Iterations, at 3 and at 200 |
+|---|---|---|---|
+| As-found `case10192_epigrids`, 2,400 feeders, the first forecast cold | 5 | 168, 135 | 171, 190 |
+| `case10192_epigrids` | 6 | 5.3, 4.9 | 87, 88 |
+| `case19402_goc` | 4 | 2.9, 2.7 | 53, 51 |
+| `case13659_pegase` | 4 | 16.6, 10.7 | 301, 186 |
+
+With 2,400 feeders, the slowest feeder's work did not fall, and one forecast took 65 iterations instead of 42. The estimated gain in latency is at most 5%, so the default stays.
+The counts on `case13659_pegase` vary threefold between forecasts, and four pairs prove nothing. A tolerance of 200 is worth a whole day's comparison there.
+
+## Rejected: a faster reduction for the plan
+
+The reduction takes 9 ms per feeder of the as-found grid. The duties' solves are 45% of that, their screening power flows 20% and the overrides 13%. Caching that keeps every bit would save an estimated 10%, and was not built.
+A warm barrier of 1e-3 or 3e-4 for the duties saves 3-6%, but changes 9 or 14 of 5,000 bounds by over 10%.
+
+## What stands in the way
+
+**The aim was half of an iteration's time, and it was missed.** The feeders' steps gained a fifth on `case13659_pegase`, and the master's serial work about a third per factorization. These figures are not from 32 cores.
+
+| Part | Obstacle |
+|---|---|
+| A round of steps | `follow_master` is 79% of it, and its profile is flat: the largest kernel has 9% |
+| The last worker's delay, with 2,400 feeders | Per round, 10 ms are general work, 16 ms one feeder and 13 ms waiting for a core. Moving a feeder's state of 250 kB to another worker costs as much as its step |
+| The master | On `case13659_pegase`, the search for the right inertia needs 6-8 factorizations per iteration. Evaluating during the feeders' round would save an estimated 3-5%, and a partial refactorization under 1 ms |
+| Serial work after a solve | On `case19402_goc`, the voltage shifts still take 0.5 s, and the causes of shed load 0.19 s |
+| A forecast's fixed cost | As found, with 2,400 feeders on 4 workers: ingest, loading, assembly, storage and publication take 0.31 s together. The start takes 3.8 core-seconds, the rounding 3.9 and the verification 5.6, whose profile is flat Python. The steps take 19.3 |
+
+No change was made to the assignment of feeders to workers, or to ingest, storage and publication.
