@@ -67,20 +67,23 @@ def test_warm_start_without_rows_is_screened_completely_before_it_converges(case
     assert task.kinds[0] == "complete" and result.statistics.solve_path[0].startswith("screening:rows_added")
 
 
-def test_failed_correction_damps_a_limited_count_of_later_solves(case):
-    def create_options(**changes):
-        return replace(
-            OPTIONS, security=replace(OPTIONS.security, undamped_pass_count=0, refresh=RefreshOptions(**changes))
-        )
+def test_inaccurate_pricing_run_damps_a_limited_count_of_later_solves(case):
+    def create_options(nonlinear_gap):
+        refresh = RefreshOptions(nonlinear_gap=nonlinear_gap, undamped_correction_limit=1, damped_solve_count=3)
+        security = replace(OPTIONS.security, relative_gap=1e-4, refresh=refresh)
+        return replace(OPTIONS, security=security)
 
-    (network, policy), options = case, create_options(nonlinear_gap=1e-9, rough_gap=1e-9, damped_solve_count=3)
-    warm_start = solve_recorded(scale_loads(network, 0.95), policy)[0].warm_start
-    result, task = solve_recorded(network, policy, warm_start, options)
-    counts = []
+    def detach_state(result):
+        return detach_rows(result.warm_start, MasterProblem(case[0]), task)[1]
+
+    accurate, task = solve_recorded(*case, options=create_options(1.0))
+    assert accurate.statistics.solve_path[-1].startswith("pricing:converged")
+    assert (detach_state(accurate).damped_solve_count, detach_state(accurate).rows.is_exact.any()) == (0, False)
+    result, states = solve_recorded(*case, options=create_options(1e-9))[0], []
     for _ in range(3):
-        counts.append(detach_rows(result.warm_start, MasterProblem(case[0]), task)[1].damped_solve_count)
-        result = solve_recorded(*case, result.warm_start, create_options(nonlinear_gap=1.0))[0]
-    assert counts == [2, 1, 0]
+        states.append((detach_state(result).damped_solve_count, detach_state(result).rows.is_exact.any()))
+        result = solve_recorded(*case, result.warm_start, create_options(1.0))[0]
+    assert states == [(2, True), (1, True), (0, False)]
 
 
 def test_screened_point_of_an_unbalanced_iterate_has_the_loads_that_its_voltages_serve(case):

@@ -11,7 +11,7 @@ from itertools import count
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.security import OVERLOAD_THRESHOLD
 from tdopf.model.security_task import SecurityTask
 from tdopf.solver.interface import ConvergenceError, MasterResult
@@ -27,6 +27,7 @@ from tdopf.solver.master.security_pairs import (
     compute_backoff,
     select_row_pairs,
 )
+from tdopf.solver.master.security_pricing import PriceMonitor
 from tdopf.solver.master.security_screening import (
     COMPLETE_SCOPE,
     ScreenedIterate,
@@ -98,6 +99,7 @@ class SecurityPasses:
         self._reserve, self._correction_count = self._carried.reserve, 0
         self._restoration, self._closing_level = self._carried.restoration, 0
         self._priced_iterate: CoupledIterate | None = None
+        self._damped_iterate: CoupledIterate | None = None  # The solution that has its prices.
         self._was_accurate: bool | None = None  # Of the rows at the run's first screening.
         self.last_screening: ScreenedIterate | None = None  # Of a converged iterate.
 
@@ -164,14 +166,13 @@ class SecurityPasses:
         try:
             continue_with_rows(iterate, security._replace(damping=None), options.pricing_barrier)
             run_options = replace(run.options, iteration_limit=options.pricing_iteration_limit, restoration_limit=0)
-            follow_central_path(
-                iterate, run_options, run.observe, is_interrupted=partial(_has_settled_prices, iterate.iteration_count)
-            )
-            self._priced_iterate = copy(iterate)
+            follow_central_path(iterate, run_options, run.observe, is_interrupted=PriceMonitor().has_settled_prices)
+            self._priced_iterate, self._damped_iterate = copy(iterate), saved
         except ConvergenceError:
             outcome = Outcome.FAILED
         iterate.restore_solution(saved, Action.RESTORE_SETPOINTS if self._priced_iterate else Action.RESTORE)
         iterate.path.record_stage(PRICING, outcome)
+        self._examine_pricing_run(iterate)
 
     def fit_intermediate_rows(self, iterate: CoupledIterate) -> None:
         """Prepare ``complete_result`` for a converged ``iterate`` before the end of ``finish_run``."""
@@ -185,7 +186,9 @@ class SecurityPasses:
         """Return the ``result`` of ``iterate`` with the rows' prices, and with the rows in its warm start."""
         solution = replace(result.unpriced_solution, security_rows=price_rows(iterate.point, self._task.policy))
         if self._priced_iterate:
-            result = replace(result, add_prices=partial(add_prices, iterate=self._priced_iterate))
+            result = replace(
+                result, add_prices=partial(add_prices, iterate=self._priced_iterate, optimum=self._damped_iterate)
+            )
         warm_start, has_deferred = self.attach_final_rows(result.warm_start), self.has_deferred_screening
         result = replace(result, has_deferred_screening=has_deferred, has_plain_start=has_deferred)
         return replace(result, unpriced_solution=solution, warm_start=warm_start)
@@ -196,6 +199,9 @@ class SecurityPasses:
     def _describe_carried_rows(self) -> CarriedRows:
         restoration = self._final_restoration, self._carried.restoration_age
         return CarriedRows(self._final_rows, self._reserve, bool(self._was_accurate), *restoration)
+
+    def _examine_pricing_run(self, iterate: CoupledIterate) -> None:
+        """``iterate`` is at its solution again. ``_priced_iterate`` is None if that run has failed."""
 
     def _awaits_plain_optimum(self) -> bool:
         return self.has_deferred_screening and not self.last_screening
@@ -262,12 +268,8 @@ class SecurityPasses:
             security = correct_model_offsets(iterate, screening)
             return security.rows if security else NO_ROWS
         pairs = select_row_pairs(screening.pairs, len(iterate.problem.formulation.terminal_bus), self._options)
-        is_exact = pairs.is_exact & (pairs.price_share > self._options.cut_share) & self._keeps_exact_rows()
-        return fit_rows(iterate.point, screening.point, pairs, is_exact, self._options, self._task)
-
-    def _keeps_exact_rows(self) -> bool:
-        """An exact gradient holds only until a generator reaches a reactive limit, as in an undamped run."""
-        return False
+        # An exact gradient holds only until a generator reaches a reactive limit, so it predicts the next case worse.
+        return fit_rows(iterate.point, screening.point, pairs, np.zeros_like(pairs.is_exact), self._options, self._task)
 
     def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, *, is_converged: bool) -> bool:
         options, assessment = self._options, screening.assessment
@@ -288,6 +290,8 @@ class SecurityPasses:
             unpriced_tolerance = options.unpriced_tolerance
             if not has_only_exact_rows(iterate):  # The tolerance will have grown by the end of the run.
                 iteration_count = max(iteration_count, options.trusted_iteration_count)
+        elif screening is not self.last_screening:  # The rest of the run can still raise an excess.
+            unpriced_tolerance = options.refresh.late_tolerance
         tolerated_gap = compute_tolerated_gap(iterate, iteration_count)
         return assessment.unpriced_excess > unpriced_tolerance or assessment.gap > tolerated_gap
 
@@ -307,12 +311,10 @@ class SecurityPasses:
         return Damping(np.tile(curvature, len(generation)), generation.flatten())
 
     def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
-        """In a large network, a row first gets a correction of its offset, which usually suffices."""
         options, problem = self._options, iterate.problem
         if has_only_exact_rows(iterate):
             return np.ones(len(pairs.outage), np.bool_)
-        if not (self._correction_count or self._keeps_exact_rows()):
-            pairs = pairs._replace(error=pairs.error * pairs.is_exact)
+        pairs = pairs._replace(error=self._weigh_errors(pairs))
         price = compute_excess_prices(problem.network, self._task.policy, pairs.monitor >> 1)
         iteration_count = max(iterate.path.effective_iteration_count, options.trusted_iteration_count)
         gap, count_limit = (
@@ -320,6 +322,10 @@ class SecurityPasses:
             options.exact_work_limit // problem.bus_count,
         )
         return choose_exact_pairs(pairs, price, gap, count_limit, options)
+
+    def _weigh_errors(self, pairs: Pairs) -> FloatArray:
+        """In a large network, a row first gets a correction of its offset, which usually suffices."""
+        return pairs.error * (pairs.is_exact | (self._correction_count > 0))
 
     def _rank_solution(self, iterate: CoupledIterate, screening: ScreenedIterate) -> tuple[float, bool, int, float]:
         """A smaller value is better. A collapse hides its outage's excesses, so it outweighs any cost."""
@@ -392,18 +398,6 @@ def continue_with_rows(iterate: CoupledIterate, security: SecurityModel, barrier
     iterate.master = master
     iterate.recenter(barrier)
     iterate.screen_limits()
-
-
-def _has_settled_prices(first_iteration: int, iterate: CoupledIterate) -> bool:
-    """Along flat directions, a run can take many further steps that change no price."""
-    options, residuals = iterate.options.security, iterate.residuals
-    is_late = 2 * (iterate.iteration_count - first_iteration) >= options.pricing_iteration_limit
-    factor = options.late_pricing_factor if is_late else 1.0
-    return (
-        iterate.barrier <= factor * options.pricing_barrier_ratio * iterate.compute_final_barrier()
-        and residuals.largest_primal <= factor * options.pricing_primal_tolerance
-        and residuals.dual <= options.pricing_dual_tolerance * iterate.weights.cost
-    )
 
 
 def _has_unpriced_excess(screening: ScreenedIterate) -> bool:

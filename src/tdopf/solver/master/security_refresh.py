@@ -6,7 +6,7 @@ See journal/decisions/partial-screenings.md.
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray
+from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run
@@ -17,9 +17,12 @@ from tdopf.solver.master.security import (
     correct_model_offsets,
     is_near_optimum,
 )
-from tdopf.solver.master.security_screening import COMPLETE_SCOPE, ScreenedIterate, ScreeningScope
+from tdopf.solver.master.security_fitting import add_cuts, fit_rows
+from tdopf.solver.master.security_pairs import BINDING_SHARE, Pairs, select_row_pairs
+from tdopf.solver.master.security_screening import COMPLETE_SCOPE, ScreenedIterate, ScreeningScope, screen_iterate
 from tdopf.solver.master.security_search import Descent
 from tdopf.solver.master.security_warm_start import CarriedRows
+from tdopf.solver.transmission.outage_rows import OutageRows
 from tdopf.solver.transmission.secondary_costs import Damping
 
 
@@ -105,7 +108,7 @@ class LargeNetworkPasses(SecurityPasses):
 
     def _choose_scope(self, iterate: CoupledIterate) -> ScreeningScope:
         """A large redispatch brings further outages near a limit, but each of its corrections can bring others."""
-        is_due = not self._has_rough_rows or self._complete_count < self._options.refresh.rough_complete_limit
+        is_due = self._complete_count < self._options.refresh.rough_complete_limit + (not self._has_rough_rows)
         is_complete = self._lacks_rows(iterate) or (self._needs_complete_screening and is_due)
         outages = None if is_complete else self._near_outages
         return ScreeningScope(outages, measures_margins=is_complete or self._has_rough_rows, absorbs_imbalances=True)
@@ -135,8 +138,6 @@ class LargeNetworkPasses(SecurityPasses):
         if self._closing_level:
             return super()._choose_damping(iterate)
         has_failed = self._correction_count >= options.undamped_pass_count and self._relative_gap > own.nonlinear_gap
-        if has_failed and len(self._carried.rows) and own.rough_gap < self._relative_gap < np.inf:
-            self._damped_solve_count = own.damped_solve_count
         if has_failed or self._damping_weight or self._correction_count >= own.undamped_correction_limit:
             weight = options.damping_growth * self._damping_weight or options.first_damping
             self._damping_weight = min(weight, options.largest_damping)
@@ -159,8 +160,34 @@ class LargeNetworkPasses(SecurityPasses):
             barrier = super()._choose_barrier(iterate, screening)
         return max(barrier, options.smallest_barrier)
 
-    def _keeps_exact_rows(self) -> bool:
-        return self._damped_solve_count > 1
+    def _examine_pricing_run(self, iterate: CoupledIterate) -> None:
+        """It shows whether an undamped run stays where its rows hold, and so whether later solves need the term."""
+        options, priced = self._options.refresh, self._priced_iterate
+        if self._damped_solve_count > 1 or not self.last_screening:
+            return
+        if priced:
+            outages = np.setdiff1d(self._near_outages, self.last_screening.unsolved)
+            scope = ScreeningScope(outages, measures_margins=False, absorbs_imbalances=True)
+            gap = screen_iterate(priced, self._task, None, scope, may_be_final=False).assessment.gap
+            if gap <= options.nonlinear_gap * abs(priced.compute_objective()):
+                return
+        self._damped_solve_count = options.damped_solve_count
+        self._final_rows = self._fit_final_rows(iterate, self.last_screening)
+
+    def _weigh_errors(self, pairs: Pairs) -> FloatArray:
+        if not self._damped_solve_count:
+            return super()._weigh_errors(pairs)
+        return pairs.error * np.where(pairs.price_share >= BINDING_SHARE, self._options.refresh.damped_error_weight, 1)
+
+    def _fit_final_rows(self, iterate: CoupledIterate, screening: ScreenedIterate) -> OutageRows:
+        """A damped solve keeps the exact rows and their cuts. Without a cut, it would cross the same kink again."""
+        options, model, security = self._options, iterate.problem.formulation, iterate.problem.security
+        if self._damped_solve_count <= 1 or not security:
+            return super()._fit_final_rows(iterate, screening)
+        pairs = select_row_pairs(screening.pairs, len(model.terminal_bus), options)
+        is_exact = pairs.is_exact & (pairs.price_share > options.cut_share)
+        rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options, self._task)
+        return add_cuts(model, rows, security.rows, screening.state, pairs, options)
 
     def _describe_carried_rows(self) -> CarriedRows:
         near_outages = _list_near_outages(self.last_screening) if self.last_screening else self._near_outages
