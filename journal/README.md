@@ -109,6 +109,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [Partial screenings within one run](decisions/partial-screenings.md)
 - [The warm run of a large secured plan](decisions/plan-homotopy.md)
 - [The memory traffic and the serial parts of a screening](decisions/screening-traffic.md)
+- [Where the plan runs](decisions/plan-placement.md)
 
 ### Models and files
 

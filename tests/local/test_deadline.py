@@ -16,8 +16,7 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.security import SecurityPolicy
 from tdopf.results.incumbent import rank_result
-from tdopf.results.look_ahead import planner, policy, solves
-from tdopf.results.look_ahead.withholding import sum_shed_load
+from tdopf.results.look_ahead import planner, solves
 from tdopf.solver.interface import InfeasibleError, SolveError
 from tdopf.solver.options import SecurityOptions, SolverOptions
 from tdopf.synthetic.generate import generate_grid
@@ -160,21 +159,6 @@ def test_later_failure_does_not_lose_the_incumbent(secure_ramped_grid, error):
         forecast, steps = parse_rows(secure_ramped_grid, "element,p_mw\nbus.2,150"), replace(STEPS, capture=500)
         timed = solve_until_deadline(solver, forecast, 2000, steps, intercept_iteration=fail_later_solves)
     assert timed.outcome.is_cut_short and "lost" in timed.summary["warnings"][-1]
-
-
-def test_required_solve_refutes_a_suspicion_without_a_third_solve(secure_ramped_grid, monkeypatch):
-    def suspect_terms(applied, _case, outcome):
-        return replace(
-            applied, suspected=(applied, sum_shed_load(outcome.master.unpriced_solution, outcome.feeder_results))
-        )
-
-    forecast = parse_rows(secure_ramped_grid, PEAK)
-    with LocalSolver(secure_ramped_grid, 1) as solver:
-        expected = solve_until_deadline(solver, forecast).summary["digest"]
-        monkeypatch.setattr(policy, "revise_terms", suspect_terms)
-        for deadline_seconds in (2000, inf):
-            timed = solve_until_deadline(solver, forecast, deadline_seconds)
-            assert (timed.solve_count, timed.summary["digest"]) == (2, expected)
 
 
 def test_unsecured_incumbent_is_secured_before_a_slow_whole_solve(secure_ramped_grid):

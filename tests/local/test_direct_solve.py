@@ -10,11 +10,18 @@ import pytest
 from tdopf.formats.result.files import INITIAL_STATE_FILE
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
-from tdopf.results.look_ahead import solves
+from tdopf.results.look_ahead import acceptance, policy, solves
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import termination
-from tests.local.test_deadline import LARGE_NETWORK_OPTIONS, STEPS, create_forecast, create_grids, describe_result
-from tests.support.virtual_case import FORECAST_DIGEST, solve_until_deadline
+from tests.local.test_deadline import (
+    LARGE_NETWORK_OPTIONS,
+    STEPS,
+    assert_says_what_it_lacks,
+    create_forecast,
+    create_grids,
+    describe_result,
+)
+from tests.support.virtual_case import FORECAST_DIGEST, solve_until_deadline, spend_time
 
 DEADLINE_SECONDS = 1000
 ADVISORY_SCALES = (0.75, 0.8)
@@ -99,6 +106,35 @@ def test_verdict_is_that_of_the_case_without_its_plan(solver):
 
     with pytest.raises(InfeasibleError, match="solve 2"):
         solve_next_forecast(solver, intercept_iteration=fail_solves)
+
+
+@pytest.fixture
+def suspicion(monkeypatch):
+    """Any terms are suspected. Its item is the MW that they are said to shed, whereas no solve sheds any."""
+
+    def suspect_terms(applied, case, outcome):
+        if applied.suspected or applied.is_final:
+            return acceptance.revise_terms(applied, case, outcome)
+        return replace(applied, warnings=("dropped",), suspected=(applied, shed_mw[0]))
+
+    monkeypatch.setattr(policy, "revise_terms", suspect_terms)
+    return (shed_mw := [0.0])
+
+
+@pytest.mark.parametrize("shed_mw", [0.0, 1.0], ids=["refuted", "confirmed"])
+def test_suspicion_costs_one_further_solve(solver, suspicion, shed_mw):
+    suspicion[0] = shed_mw
+    for deadline_seconds in (DEADLINE_SECONDS, np.inf):
+        timed = solve_next_forecast(solver, deadline_seconds=deadline_seconds)
+        assert timed.solve_count == 2 and ("dropped" in timed.summary["warnings"]) == bool(shed_mw)
+        assert_is_whole_result(solver, timed)
+
+
+def test_suspected_solution_is_published_if_its_comparison_is_late(grids, solver, suspicion):
+    timed = solve_next_forecast(solver, intercept_iteration=lambda count, _: count > 1 and spend_time(2000))
+    assert timed.seconds <= DEADLINE_SECONDS and describe_result(timed) == (True, False)
+    assert_says_what_it_lacks(timed)
+    assert verify_result(grids[0], create_forecast(solver, 0.71, ADVISORY_SCALES), timed.files).passed
 
 
 def replay_result(grid, forecast, timed):

@@ -45,7 +45,8 @@ def revise_terms(applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveEr
     horizon, solution, results = applied.horizon, outcome.master.unpriced_solution, outcome.feeder_results
     shed_mw, generators = sum_shed_load(solution, results), case.forecast.transmission.generators
     if applied.suspected:
-        return replace(applied.suspected[0], is_final=True) if is_suspicion_refuted(applied, outcome) else None
+        is_refuted = applied.suspected[1] <= (1 + _SHED_TOLERANCE) * shed_mw + _SHED_TOLERANCE_MW
+        return replace(applied.suspected[0], is_final=True) if is_refuted else None
     by_offer, by_range = measure_withholding(case.plan_terms, generators, solution, results)
     # No offer takes a feeder beyond an emergency limit. A bound can make that look unavoidable, and is then inactive.
     owners = horizon.batteries.feeder_index[np.isfinite(applied.plan.transfer.battery_p_max_mw)].tolist()
@@ -61,12 +62,6 @@ def revise_terms(applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveEr
         return None
     plan = replace(applied.plan, transfer=_remove_costs(applied))
     return replace(applied, plan=plan, warnings=(_COST_WARNING + _SHED_REASON,), suspected=(applied, shed_mw))
-
-
-def is_suspicion_refuted(revised: AppliedPlan, unplanned: SolvedCase) -> bool:
-    """Return whether ``revised`` only tests for shed load that the solution without any terms has too."""
-    shed_mw = sum_shed_load(unplanned.master.unpriced_solution, unplanned.feeder_results)
-    return bool(revised.suspected and revised.suspected[1] <= (1 + _SHED_TOLERANCE) * shed_mw + _SHED_TOLERANCE_MW)
 
 
 def _could_serve_load(horizon: Horizon, prices: FloatArray, shed_mw: float) -> bool:

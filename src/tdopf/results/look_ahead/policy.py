@@ -27,7 +27,7 @@ from tdopf.model.unbalanced_islands import list_infeasible_island_buses
 from tdopf.results.case_executor import CaseExecutor, Result_co, SolveStoppedError
 from tdopf.results.incumbent import Candidate
 from tdopf.results.lifecycle import Case, CaseIdentity, ProgressObserver, create_case
-from tdopf.results.look_ahead.acceptance import is_suspicion_refuted, revise_terms
+from tdopf.results.look_ahead.acceptance import revise_terms
 from tdopf.results.look_ahead.direct_solve import DirectSolveMonitor
 from tdopf.results.look_ahead.plan_job import PlanJob, PlanState
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner, compute_inputs_digest
@@ -306,51 +306,48 @@ class _CaseWork(Generic[Result_co]):
         while True:
             case = await self._executor.compute(partial(self._planner.create_planned_case, applied))
             case = replace(case, calibration=self._solves.calibration)
-            revise = partial(self._revise_terms, applied, case)
+            revise = partial(revise_terms, applied, case)
             try:
-                candidate = await self._solve_with_terms(case, revise)
+                candidate = await self._solve_with_terms(case, revise, is_comparison=bool(applied.suspected))
             except NoTimeError:
                 raise
             except SolveError as error:
                 if not (revised := revise(error)):
                     raise
             else:
-                revised = revise(candidate.solution.solved)
-                if revised and revised.suspected and not self._solves.has_required_solve:
-                    await self._solve_omitted_required()
-                    revised = revise(candidate.solution.solved)
-                if not revised:
+                if not (revised := revise(candidate.solution.solved)):
                     await candidate.verify_result()
                     return candidate
                 if revised.is_final and suspected:
                     await suspected.verify_result()
                     return suspected
                 suspected = candidate
+                if revised.suspected and self._budget.is_limited and not self._solves.incumbent.has_candidate:
+                    await self._solves.keep_suspected_solution(case, candidate)
             applied = revised
 
-    async def _solve_with_terms(self, case: Case, revise: Callable[[SolvedCase], object]) -> Candidate[Result_co]:
+    async def _solve_with_terms(
+        self, case: Case, revise: Callable[[SolvedCase], object], *, is_comparison: bool
+    ) -> Candidate[Result_co]:
         """If a direct solve fails or is stopped, the required one follows before anything else is tried."""
-        if self._budget.is_limited and not self._solves.has_required_solve:
+        solves = self._solves
+        solve_whole = partial(solves.solve_whole, case, revise, is_comparison=is_comparison)
+        if self._budget.is_limited and not (solves.has_required_solve or solves.incumbent.has_candidate):
             monitor = DirectSolveMonitor(self._budget, self._previous.first_solution_seconds)
             try:
-                return await self._solves.solve_whole(case, revise, monitor.check_progress)
+                return await solve_whole(monitor.check_progress)
             except SolveStoppedError:
                 await self._solve_omitted_required()
             except SolveError:
                 await self._solve_omitted_required()
                 raise
-        return await self._solves.solve_whole(case, revise)
+        return await solve_whole()
 
     async def _solve_omitted_required(self) -> None:
         try:
             await self._solve_required()
         except Exception as error:
             raise _RequiredSolveError(error) from error
-
-    def _revise_terms(self, applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveError) -> AppliedPlan | None:
-        """The required solve usually refutes a suspicion, which saves a third solve."""
-        revised, unplanned = revise_terms(applied, case, outcome), self._solves.first_solution
-        return None if revised and unplanned and is_suspicion_refuted(revised, unplanned) else revised
 
 
 async def _cancel_tasks(*tasks: asyncio.Task[object]) -> None:

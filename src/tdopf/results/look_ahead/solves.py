@@ -89,7 +89,7 @@ class CaseSolves(Generic[Result_co]):
                 return False  # The same solution is reported again at once.
             may_stop = is_followed and not is_end and has_time_to_stop(point)
             is_candidate = budget.is_limited and (may_stop or point.precedes_run or (is_end and is_followed))
-            if not (is_end or is_candidate or may_stop or (is_calibration and not self.first_solution)):
+            if not (is_end or is_candidate or (is_calibration and not self.first_solution)):
                 return False
             candidate = await self._create_candidate(case, solve_index, point)
             self.first_solution = self.first_solution or candidate.solution.solved
@@ -138,10 +138,13 @@ class CaseSolves(Generic[Result_co]):
         case: Case,
         revise: Callable[[SolvedCase], object] = lambda _: None,
         observe_progress: ProgressObserver | None = None,
+        *,
+        is_comparison: bool = False,
     ) -> Candidate[Result_co]:
         """Return the end of the solve. A solution for which ``revise`` has other terms is not verified.
 
-        Raise ``SolveStoppedError`` if ``observe_progress`` does.
+        A comparison ends at its first solution if that has other terms. Raise ``SolveStoppedError`` if
+        ``observe_progress`` does.
         """
         budget, solve_index = self._budget, next(self._solve_indices)
         # Any solution with a plan is a gain. Without one, only a solution beyond those of the required solve is.
@@ -158,17 +161,26 @@ class CaseSolves(Generic[Result_co]):
                 candidates.append(candidate := await self._create_candidate(case, solve_index, point))
                 if not revise(candidate.solution.solved):
                     await candidate.verify_result()
+            elif point.number == 1 and is_comparison:
+                candidate = await self._create_candidate(case, solve_index, point)
+                candidates.extend([candidate] if revise(candidate.solution.solved) else [])
             elif point.precedes_run and budget.is_limited:
                 candidate = await self._create_candidate(case, solve_index, point)
                 if not revise(candidate.solution.solved):
                     await self.incumbent.add_candidate(candidate)
-            return False
+            return bool(candidates)
 
         candidates: list[Candidate[Result_co]] = []
         await self._executor.solve_case(case, observe_point, defers_screening=False, observe_progress=observe_progress)
         if not candidates:
             raise SolveStoppedError
         return candidates[0]
+
+    async def keep_suspected_solution(self, case: Case, candidate: Candidate[Result_co]) -> None:
+        """Make it the incumbent. Its result says that it was cut short, because the comparison would not have ended."""
+        describe = partial(self._describe_case, case, StopPoint())
+        kept = Candidate(candidate.solve_index, candidate.solution, True, describe)
+        await self.incumbent.add_candidate(kept, is_last=True)
 
     async def repeat_calibration(self) -> None:
         """Give a replay the start that its original had under the same conditions."""
