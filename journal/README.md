@@ -369,6 +369,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A paused engine made a reimport refuse forecasts](bugs/paused-engine-refuses-model.md)
 - [`tdopf verify` accepted an edited `load_scale`](bugs/verify-ignores-load-scale.md)
 - [A grid's first interval excluded a tap's true position](bugs/first-interval-excludes-true-position.md)
+- [A long secured plan confuses the pairs of an outage and a monitor](bugs/long-plan-confuses-outage-pairs.md)
 
 ## Bugs found in 7f6e97a7
 

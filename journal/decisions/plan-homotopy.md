@@ -51,3 +51,36 @@ The *true cost* is that of all intervals with the penalties of a screening of th
 
 The first plan of each row starts from its own version's cold plan. On `case10192_epigrids` the final barrier is now 0.1-0.2 $/h instead of 0.003-0.03, which explains that row's costs.
 On the others it was 0.02-1 $/h before as well.
+
+## A proximal term on Q
+
+With 2,400 feeders, consecutive plans of `case13659_pegase` never settled. Each moved Q by up to 3,000 Mvar at a generator, where its rows no longer held, and the next one
+shed 11 MW to meet the refitted rows. The binding case gets such a plan's outputs as ranges. A warm plan with N-1 rows now has a proximal term about the last plan's Q.
+
+| Weight, $/h per Mvar² | True cost of five consecutive plans, in 10⁶ $/h for all intervals |
+|---|---|
+| 0 | 28.0, 27.2, 30.3, 26.4, 30.8 |
+| 0.05 | 22.4, 21.3, 25.0, 21.9, 28.2 |
+| 0.5 | 21.8, 21.7, 21.4, 21.5, 21.5 |
+| 5, and 0.1 on P | 22.7, 21.9, 21.6, 21.5, 21.5 |
+
+The weight is 0.4. It raises the plans' true cost by up to 0.1% on `case10192_epigrids` and 0.3-1.7% on `case19402_goc`. In closed loops of seven forecasts with 200 feeders,
+the binding cost with penalties changed by -0.2% to +0.05% on the first, by 0.2-0.7% in the first three forecasts on the second and by -0.1% to +0.2% later,
+and by -0.4% to +0.8% on `case13659_pegase`, whose binding solves took 666 iterations instead of 899 in six. With 0.1 and 0.2, the plans with 2,400 feeders still alternated, by 19% and 8%.
+The first pass of a cold plan has no such term: with it, the plan cost 1.5-4% more.
+
+A weight in proportion to the last rows' error cost nothing on those two networks. But after one accurate plan it vanished, and the next plan of `case13659_pegase` cost 29.7.
+A weight that decays slowly would need a further field in the stored warm start.
+
+## False searches
+
+At the evening peak of `case10192_epigrids`, 5 of 21 plans searched for a distant minimum, with 73-191 iterations of one interval. Congestion had caused prices of Q of both signs,
+and the negative one was 7-13% larger. At a real surplus on `case2000_goc` it was five times larger. With a rising load it must now be twice as large, which removes four of the five.
+A search also ends once the load's trend has lowered the surplus, which takes the fifth from 73 iterations to 31.
+
+## What stands in the way
+
+- A third of a warm plan's 5 CPU seconds with 2,400 feeders is serial: 0.55 s for its start and the ordering of its matrix, and 60 ms per iteration in many short NumPy calls.
+- A cold run still searches for the least inertia correction, with 4-15 factorizations per iteration on `case13659_pegase`. The homotopy from a cold point took 12, 14 and 30 iterations
+  instead of 19, 20 and 42 with 200 feeders, but over 60 instead of 35 with 2,400, where the excesses of voltage windows shorten its steps. A proximal term on the voltages did not help.
+- With 1,000 interfaces of ten random branches, a plan takes 1 GB and its usual time. An elastic plan cannot omit the distant ones: it takes 1.4 GB, and 7-19 s per iteration on one core.

@@ -221,8 +221,10 @@ def test_large_plan_is_screened_after_publication(cluster, client, tmp_path, swi
     # The first plan needs no N-1 row, and the second one's screening finds that of the later peak.
     low, peak = (f"offset_minutes,element,p_mw\n,bus.2,105\n5,bus.2,{mw}" for mw in (105, 200))
     with activate_switch(switch_directory, plan_faults.LARGE_SWITCH), ExitStack() as failure:
-        wait_for_result(client, submit_table(client, grid, 0, low))
-        wait_until(lambda: client.get_health().grids[grid].is_settled)  # A cold plan is screened then too.
+        with activate_switch(switch_directory, plan_faults.SCREENING_PAUSE_SWITCH):  # A cold plan is screened then too.
+            wait_for_result(client, submit_table(client, grid, 0, low))
+            wait_until(lambda: not client.get_health().grids[grid].is_settled)
+        wait_until(lambda: client.get_health().grids[grid].is_settled)
         with activate_switch(switch_directory, plan_faults.SCREENING_PAUSE_SWITCH):
             unscreened = wait_for_result(client, submit_table(client, grid, 1, peak))
             wait_until(lambda: not client.get_health().grids[grid].is_settled)

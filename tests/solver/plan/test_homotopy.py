@@ -1,9 +1,12 @@
 """The warm run of a large secured plan, forced on small networks."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tdopf.model.security import SecurityPolicy
+from tdopf.model.transmission import CostCurves
 from tdopf.solver.interface import SolveError
 from tdopf.solver.plan import homotopy
 from tdopf.solver.plan.solve import solve_plan
@@ -86,7 +89,7 @@ def test_cold_plan_has_the_outage_rows_of_its_passes():
     horizon, policy = create_two_line_horizon()
     expected = solve_plan(horizon, security=[NetworkScreening(each, policy) for each in horizon.networks])
     plan = solve_large_plan(horizon, policy=policy)
-    assert list_stages(plan) == ["plan_cold:converged", "plan_secured:converged", "plan_secured:converged"]
+    assert list_stages(plan) == ["plan_cold:converged", "plan_secured:converged", "plan_refitted:converged"]
     np.testing.assert_allclose(plan.generator_p_mw[:, 1], expected.generator_p_mw[:, 1], atol=0.5)
 
 
@@ -108,3 +111,15 @@ def test_deadline_during_a_pass_keeps_the_plan_before_it():
 
     plan = solve_large_plan(horizon, policy=policy, observe_iteration=check_deadline)
     assert list_stages(plan) == ["plan_cold:converged", "plan_secured:failed"]
+
+
+def test_plan_with_outage_rows_keeps_the_last_reactive_power(monkeypatch):
+    horizon, policy = create_two_line_horizon()
+    previous = solve_large_plan(horizon, policy=policy)
+    paid_q = CostCurves(np.outer(np.arange(5) == 1, [0.0, -1.0, 0.0]), np.empty(0, np.int32), np.empty(0), np.empty(0))
+    networks = [replace(each, generators=replace(each.generators, reactive_cost=paid_q)) for each in horizon.networks]
+    horizon = replace(horizon, networks=tuple(networks))
+    damped = solve_large_plan(horizon, previous, policy)
+    monkeypatch.setattr(homotopy, "_REACTIVE_CURVATURE", 0.0)
+    free = solve_large_plan(horizon, previous, policy)
+    assert damped.cost > free.cost + 1  # Only the free plan moves its Q far enough to earn that price.

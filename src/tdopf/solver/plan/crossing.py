@@ -34,6 +34,7 @@ _NEAR_HOURS = 1.0  # A crossing takes less, so an interval that starts later is 
 _TREND_HOURS, _LARGEST_TREND_RATIO = 2.0, 4.0
 # A *surplus level* is minus an interval's lowest price of Q. These are multiples of the reference price.
 _MILD_LEVEL, _SEVERE_LEVEL = 0.5, 2.0
+_CONGESTION_RATIO = 2.0  # Congestion causes a level of up to this multiple of the highest price of Q.
 _REGIONAL_LEVEL_FRACTION = 0.1  # A bus with this part of the highest level is in the region of the surplus.
 _SMALLEST_GAIN = 1e-3  # Of an interval's cost.
 _ITERATION_LIMIT = 40  # Of each run of one interval.
@@ -115,12 +116,12 @@ def compute_surplus_levels(
 
     ``q_prices`` are [interval, bus], of a cost weight of 1, and ``load_mvar`` has each interval's total.
     Congestion and priced excesses cause negative prices too. Those are also in the binding interval, or else come with
-    a rising load and with larger positive prices.
+    a rising load and with positive prices of about their size.
     """
     level, is_near = -q_prices.min(axis=1), np.arange(len(q_prices)) < near_count
     is_surplus = level > np.where(is_near, _MILD_LEVEL, _SEVERE_LEVEL) * options.reference_price
     is_surplus &= level > _LEVEL_GROWTH * level[0]
-    is_surplus &= (load_mvar < load_mvar[0]) | (level > q_prices.max(axis=1))
+    is_surplus &= (load_mvar < load_mvar[0]) | (level > _CONGESTION_RATIO * q_prices.max(axis=1))
     return np.where(is_surplus, level, 0.0)
 
 
@@ -172,6 +173,8 @@ def search_target(
     midpoint_pu = get_generator_entries(formulation, compute_nominal_ranges(formulation)[0])[:, 0]
     for trend_ratio in _list_trend_ratios(model.horizon.duration_hours, interval):
         own = find_minimum(trend_ratio, options.local_search_barrier, planned.p_pu) if trend_ratio else present
+        if own.level < present.level:  # The trend relieves the surplus.
+            return None
         starts = (2 * midpoint_pu - own.p_pu, None) if own.level > _SEVERE_LEVEL else ()
         others = (find_minimum(trend_ratio, options.cold_barrier, dispatch) for dispatch in starts)
         if other := next((each for each in others if each.cost + _SMALLEST_GAIN * abs(each.cost) < own.cost), None):

@@ -28,6 +28,7 @@ from tdopf.solver.transmission.iterate import MasterIterate, move_iterate
 from tdopf.solver.transmission.limit_screening import add_near_limits
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, compute_max_norm
+from tdopf.solver.transmission.secondary_costs import Damping
 from tdopf.solver.transmission.steps import correct_direction, reset_piece_slacks
 
 # Prices are multiples of the reference price, and barriers are multiples of that price times 1 pu.
@@ -36,6 +37,9 @@ _VOLTAGE_UNIT_PU = 0.04  # The slack of a voltage limit counts in this unit.
 # The first barrier is proportional to the relative change of the data, and reaches its range's end at this change.
 _FIRST_BARRIER_RANGE, _LARGE_CHANGE = (1e-6, 2.0), 0.01
 _COVERING_BARRIER = 0.02  # Of the N-1 rows whose excesses are raised, before the shift.
+# In $/h per Mvar squared, about the last plan's Q. Q is almost free, so consecutive plans would otherwise alternate far
+# beyond the range of their N-1 rows.
+_REACTIVE_CURVATURE = 0.4
 _FIRST_RATIO, _RATIO_RANGE = 0.3, (0.1, 0.7)  # A step aims at this part of the mean of slack times multiplier.
 _RELATIVE_GAP = 5e-5  # The final barrier adds this part to the cost if two inequalities of each generator are active.
 # A nonconvex plan keeps moving along almost flat directions, which shortens its steps at a small barrier. So each
@@ -49,6 +53,8 @@ _DAMPING_GROWTH, _LARGEST_DAMPING = 2.0, 64.0  # From the final barrier on, so t
 _PRICE_TOLERANCE = 0.01  # Of the generators' P, whose prices the binding case gets.
 _LARGEST_COUPLING_ERROR = 1e-4  # Of the total load; see ``SolverOptions.coupling_error_range_pu``.
 _ITERATION_LIMIT = 60
+# From this iteration on, the final barrier may grow up to this, since a cold start would give a worse plan later.
+_LATE_ITERATION, _LATE_BARRIER = 35, 3e-3
 
 
 class ShortageError(ConvergenceError):
@@ -65,10 +71,17 @@ def adapt_to_homotopy(options: SolverOptions, load_pu: float) -> SolverOptions:
 
 
 def follow_homotopy(
-    iterate: CoupledIterate, warm: MasterIterate, weight: float, policy: ShortagePolicy, observe: Observer
+    iterate: CoupledIterate,
+    warm: MasterIterate,
+    weight: float,
+    policy: ShortagePolicy,
+    observe: Observer,
+    *,
+    is_damped: bool,
 ) -> bool:
     """Move ``iterate`` from ``warm``, whose multipliers are of a cost weight of 1, to the optimum at ``weight``.
 
+    If ``is_damped``, a problem with N-1 rows gets a proximal term about the Q of ``warm``.
     Return False if ``warm`` is too distant. Raise ``ShortageError`` if a price calls for the priced variables of
     ``policy``, which the problem lacks, and ``ConvergenceError`` on any other failure.
     """
@@ -79,6 +92,10 @@ def follow_homotopy(
         return False
     change += _measure_price_error(point) / reference_price - point.inequality.clip(max=0.0).sum() / load_pu
     barrier = price_unit * float(np.clip(_FIRST_BARRIER_RANGE[1] * change / _LARGE_CHANGE, *_FIRST_BARRIER_RANGE))
+    if is_damped and problem.security and len(problem.security.rows):
+        curvature = np.tile([0.0, _REACTIVE_CURVATURE * problem.network.base_mva**2, 0.0], len(warm.generation))
+        security = problem.security._replace(damping=Damping(curvature, warm.generation.flatten()))
+        problem = iterate.full_problem = problem.replace_security(security)
     cover_violations(problem, warm, _COVERING_BARRIER * reference_price)
     warm = _shift_pairs(problem, replace(warm, y=weight * warm.y, z=weight * warm.z), barrier, price_unit)
     iterate.start(barrier, warm, ObjectiveWeights(weight))
@@ -149,7 +166,8 @@ class _Homotopy:
         barrier = _RELATIVE_GAP * abs(self._point.problem.cost_scale * self._point.cost) / self._active_count
         exact_count = np.clip(_EXACT_WORK / self._point.problem.bus_count, *_EXACT_COUNT_RANGE)
         barrier *= _FINAL_BARRIER_GROWTH ** max(iteration - exact_count, 0)
-        return self._price_unit * float(np.clip(barrier / self._price_unit, *_FINAL_BARRIER_RANGE))
+        largest = _FINAL_BARRIER_RANGE[1] if iteration < _LATE_ITERATION else _LATE_BARRIER
+        return self._price_unit * float(np.clip(barrier / self._price_unit, _FINAL_BARRIER_RANGE[0], largest))
 
     def _take_step(self, ratio: float, final_barrier: float, damping: float) -> None:
         point = reset_piece_slacks(self._point)

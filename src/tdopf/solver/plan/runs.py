@@ -69,6 +69,7 @@ class Start(StrEnum):
     COLD = "plan_cold"
     ELASTIC = "plan_elastic"  # Cold, with priced imbalances, after the others have failed.
     SECURED = "plan_secured"  # Like WARM in a large plan, from one of the other runs with the rows of its screening.
+    REFITTED = "plan_refitted"  # From that run, with the rows of a further screening.
     CROSSING = "plan_crossing"  # On the fastest ramp toward a distant minimum.
     SHIFTED = "plan_shifted"  # On the last plan's way there, one step further.
     RESTRICTED = "plan_restricted"  # With stricter ramps or the energy for reserve, from the first run's dispatch.
@@ -77,7 +78,7 @@ class Start(StrEnum):
     SWITCHED = "plan_switched"  # With only the far intervals in a distant minimum.
 
 
-_WARM_STARTS, _ELASTIC_STARTS = (Start.WARM, Start.SECURED), (Start.ELASTIC, Start.REDUCED)
+_WARM_STARTS, _ELASTIC_STARTS = (Start.WARM, Start.SECURED, Start.REFITTED), (Start.ELASTIC, Start.REDUCED)
 
 
 class Solution(NamedTuple):
@@ -183,7 +184,9 @@ def execute_run(
 
     if warm and is_large:
         try:
-            is_near = follow_homotopy(iterate, warm, weight, model.shortage, inputs.observe)
+            is_near = follow_homotopy(
+                iterate, warm, weight, model.shortage, inputs.observe, is_damped=start != Start.SECURED
+            )
         except ShortageError:
             return execute_run(inputs, start, model, None, is_short=True)
         return create_solution() if is_near else None

@@ -40,7 +40,6 @@ PLAN_OPTIONS = replace(
     direction_limit=3,
     restoration_limit=1,
 )
-_PASS_COUNT = 2  # Of a large plan whose run has had no N-1 rows.
 _SERVING_ATTEMPT_COUNT = 3
 _LOST_LOAD_FRACTION = 0.01  # An interval with an imbalance of this part of its load cannot be saved.
 
@@ -133,11 +132,11 @@ class _PlanSolve:
 
     def _secure_solution(self, solution: Solution) -> Solution:
         """Make the N-1 passes of a large plan. A failure or a deadline leaves the last solution before it."""
-        for _ in range(_PASS_COUNT * solution.lacks_rows()):
+        for start in (Start.SECURED, Start.REFITTED) if solution.lacks_rows() else ():
             assert self._inputs.security
             warm_start = solution.refit_rows(self._inputs.security)
             self._inputs = self._inputs._replace(warm_start=warm_start, observe=self._observe_pass)
-            if not (secured := self._execute_run(Start.SECURED, solution.model)):
+            if not (secured := self._execute_run(start, solution.model)):
                 break
             solution = secured
         return solution

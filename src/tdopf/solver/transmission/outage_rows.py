@@ -19,7 +19,7 @@ from scipy import sparse
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 
 VOLTAGE_MIRROR_PU = 2.0
-_OUTAGE_BITS = 20
+_OUTAGE_BITS = 32
 SLOT_COUNT = 8
 _TABLE_WIDTH = 16
 

@@ -13,7 +13,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.security import SecurityPolicy
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.transmission.constraints.bordered import BorderedFamily, BorderPattern
-from tdopf.solver.transmission.constraints.family import HessianTerms, Multipliers, NetworkState
+from tdopf.solver.transmission.constraints.family import KEY_BITS, HessianTerms, Multipliers, NetworkState
 from tdopf.solver.transmission.constraints.priced import FIRST_SECURITY_KEY_BLOCK, PricedVariables
 from tdopf.solver.transmission.constraints.terminal_sums import (
     add_power_hessians,
@@ -22,11 +22,12 @@ from tdopf.solver.transmission.constraints.terminal_sums import (
     list_terminal_variables,
 )
 from tdopf.solver.transmission.formulation import Formulation
-from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, compute_pair_keys, decode_voltage_monitors
+from tdopf.solver.transmission.outage_rows import SLOT_COUNT, OutageRows, decode_voltage_monitors
 
 _LARGEST_EXCESS_PER_LIMIT = 1e3  # A priced variable needs a bound, which must never bind.
 # Rows of one excess can be almost parallel. With less, rounding gives the matrix a wrong inertia at the final barrier.
 _SMALLEST_REGULARIZATION = 1e-9
+_STORED_OUTAGE_BITS = 20  # Of a key in a stored warm start.
 _SMALLEST_MAGNITUDE_PU = 1e-6  # No row binds here, where the magnitude has no derivative.
 
 
@@ -75,7 +76,9 @@ class OutageLimits(BorderedFamily):
         return len(self.rows)
 
     def compute_keys(self) -> IntegerArray:
-        return SLOT_COUNT * compute_pair_keys(self.rows.outage, self.rows.monitor) + self.rows.slot
+        """Two rows of a very long plan can share a key, which only gives one the other's start."""
+        pair_keys = (self.rows.monitor << _STORED_OUTAGE_BITS) + self.rows.outage
+        return (SLOT_COUNT * pair_keys + self.rows.slot) % (1 << KEY_BITS)
 
     def evaluate_rows(self, state: NetworkState, values: FloatArray) -> Self:
         sums, rows, x = self.sums, self.rows, state.x
