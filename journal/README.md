@@ -41,7 +41,8 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [solvable-outage-reported-as-collapse](bugs/solvable-outage-reported-as-collapse.md),
 [unbalanced-island-fails-grid](bugs/unbalanced-island-fails-grid.md),
 [unstable-power-flow-within-limits](bugs/unstable-power-flow-within-limits.md),
-[waiting-incumbent-lost-to-faults](bugs/waiting-incumbent-lost-to-faults.md)
+[waiting-incumbent-lost-to-faults](bugs/waiting-incumbent-lost-to-faults.md),
+[wider-limit-strands-bus-voltage](bugs/wider-limit-strands-bus-voltage.md)
 
 ## Decisions
 

@@ -16,12 +16,10 @@ def apply_voltage_change_limits(
     settings: GridSettings,
     origin_pu: FloatArray | float = np.nan,
     interval_count: FloatArray | float = 1.0,
-    bounds_pu: FloatArray | None = None,
 ) -> Forecast:
     """Narrow each bus's limits to what it may reach from its measured voltage, or else from ``origin_pu``.
 
     An origin of NaN or 0 sets no limit. One outside the bus's own limits counts as the nearer of those.
-    ``bounds_pu`` [(lowest, highest), bus] narrows them further, unless that leaves no range.
     """
     if settings.max_voltage_change_pu is None:
         return forecast
@@ -37,10 +35,6 @@ def apply_voltage_change_limits(
     own_pu = np.array([buses.voltage_min_pu, buses.voltage_max_pu])
     centre_pu = np.clip(origin_pu, compute_lowest_voltages(buses, network.dc_lines), buses.voltage_max_pu)
     lowest_pu, highest_pu = np.where(is_limited, np.clip([centre_pu - reach_pu, centre_pu + reach_pu], *own_pu), own_pu)
-    if bounds_pu is not None:
-        narrowed_pu = np.array([np.maximum(lowest_pu, bounds_pu[0]), np.minimum(highest_pu, bounds_pu[1])])
-        has_range = np.maximum(narrowed_pu[0], compute_lowest_voltages(buses, network.dc_lines)) < narrowed_pu[1]
-        lowest_pu, highest_pu = np.where(has_range, narrowed_pu, [lowest_pu, highest_pu])
     buses = replace(buses, voltage_min_pu=lowest_pu, voltage_max_pu=highest_pu, own_voltage_limits_pu=own_pu)
     return replace(forecast, transmission=replace(network, buses=buses))
 

@@ -51,7 +51,7 @@ def plan_device_return(
     conditions, own_conditions = (apply_overrides(whole, each, settings) for each in (merged, own))
     origin = conditions.device_setting
     is_stated = bool((abs(origin - own_conditions.device_setting) > _SETTING_TOLERANCE).any())
-    is_wider = has_wider_limits(conditions, own_conditions)
+    is_wider = _has_wider_limits(conditions, own_conditions)
     if not (len(origin) and own.in_service and (is_stated or is_wider)):
         return DeviceReturn()
     # Otherwise the case itself shows a bus voltage at which the region's limits hold.
@@ -91,7 +91,7 @@ def plan_device_return(
         # The network has had the last voltage, but may be unable to give the bus every one within its limits.
         if is_unproven and not np.isnan(last_voltage_pu):
             outcome = plan_at_voltage(problem.fix_voltage(last_voltage_pu))
-        elif is_unproven and (is_stated or is_released.any() or settings.max_voltage_change_pu is not None):
+        elif is_unproven and (is_stated or is_released.any()):
             for voltage_pu in np.linspace(*voltage_limits, _SAMPLED_VOLTAGE_COUNT).tolist():
                 sampled = plan_at_voltage(problem.fix_voltage(voltage_pu))
                 needs_voltage |= bool(sampled and sampled.must_exclude)
@@ -103,7 +103,7 @@ def plan_device_return(
     return outcome._replace(needs_voltage=needs_voltage)
 
 
-def has_wider_limits(conditions: FeederConditions, own: FeederConditions) -> bool:
+def _has_wider_limits(conditions: FeederConditions, own: FeederConditions) -> bool:
     (lower, upper), (own_lower, own_upper) = map(compute_voltage_bounds, (conditions, own))
     scale, own_scale = (
         each.ampacity_scale * (1.0 if each.rating_scale is None else each.rating_scale) for each in (conditions, own)

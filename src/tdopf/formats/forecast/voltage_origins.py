@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from tdopf.formats.result.files import decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_numpy
 from tdopf.model.arrays import FloatArray
-from tdopf.model.element_index import LIMITS_SECTION, GridIndex
+from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import GridSettings
 from tdopf.model.name_hashing import NOT_FOUND
@@ -19,23 +19,18 @@ from tdopf.model.result_tables import BOUNDARIES, BUSES
 from tdopf.model.transmission import find_bus_indices
 from tdopf.model.voltage_changes import apply_voltage_change_limits
 
-FALLBACK_COLUMNS = ("fallback_min_pu", "fallback_max_pu")
-
 
 @dataclass(frozen=True, slots=True)
 class VoltageOrigins:
     voltage_pu: FloatArray  # Per bus; NaN if unknown.
     interval_count: FloatArray  # Per bus: how long ago it had that voltage.
     feeder_voltage_pu: PackedArrays
-    fallback_bounds_pu: FloatArray  # [(lowest, highest), bus]; see ``results/voltage_return.py``.
 
     def apply_to_forecast(self, forecast: Forecast, settings: GridSettings) -> Forecast:
         if "measured_p_mw" in (feeders := forecast.feeders).columns:
             columns = feeders.initial_columns | {"bus_voltage_pu": self.feeder_voltage_pu}
             forecast = replace(forecast, feeders=replace(feeders, initial_columns=columns))
-        return apply_voltage_change_limits(
-            forecast, settings, self.voltage_pu, self.interval_count, self.fallback_bounds_pu
-        )
+        return apply_voltage_change_limits(forecast, settings, self.voltage_pu, self.interval_count)
 
 
 def list_voltage_rows(settings: GridSettings, previous_files: Mapping[str, bytes]) -> list[pa.Table]:
@@ -64,11 +59,4 @@ def resolve_voltage_origins(table: pa.Table, index: GridIndex, own_row: np.ndarr
         np.append(convert_to_numpy(table[name], float), np.nan)[rows] for name in ("vm_pu", "interval_count")
     )
     starts = find_bus_indices(buses, header.feeder_bus_numbers).astype(np.int64)
-    bounds_pu, rows = (
-        np.outer([-np.inf, np.inf], np.ones(len(buses.number))),
-        own_row[index.sections[:, LIMITS_SECTION]],
-    )
-    for name, bound_pu, narrow in zip(FALLBACK_COLUMNS, bounds_pu, (np.fmax, np.fmin), strict=True):
-        narrow.at(bound_pu, starts, np.append(convert_to_numpy(table[name], float), np.nan)[rows])
-    feeder_voltage_pu = pack_slices(voltage_pu, starts, starts + 1)
-    return VoltageOrigins(voltage_pu, np.nan_to_num(count, nan=1.0), feeder_voltage_pu, bounds_pu)
+    return VoltageOrigins(voltage_pu, np.nan_to_num(count, nan=1.0), pack_slices(voltage_pu, starts, starts + 1))

@@ -2,10 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -18,7 +17,7 @@ from tdopf.cluster.inputs.loader import InputLoader, LoadedModel
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.formats.forecast.initial_state import InitialState, add_fallbacks
+from tdopf.formats.forecast.initial_state import InitialState, add_fallback_settings
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.conditions import get_device_names
 from tdopf.model.element_index import DEVICE_SECTION, LOAD_SECTION
@@ -26,12 +25,10 @@ from tdopf.model.errors import InputError
 from tdopf.model.forecast import FeederOverrides, Forecast, join_advisory_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from tdopf.model.transmission import find_bus_indices
-from tdopf.model.voltage_changes import remove_voltage_change_limits
 from tdopf.results.advisory_loads import find_uncarried_intervals, has_rising_load, restore_own_rows
 from tdopf.results.device_return import DeviceReturn, plan_device_return
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.results.standalone_feeder import VoltageRange, fails_only_with_rows
-from tdopf.results.voltage_return import find_voltage_bounds, select_checked_voltage
 from tdopf.solver.interface import IterationReport
 
 T = TypeVar("T")
@@ -65,15 +62,14 @@ class ContributionChecks:
     async def prepare_inputs(self) -> tuple[Forecast, InitialState | None]:
         """Return the inputs of the solve, or raise ``DistantPositionError``."""
         case, settings, forecast, state = self._case, self._model.header.settings, self._forecast, self._state
-        checks_state = settings.optimize_discrete_controls or settings.max_voltage_change_pu is not None
         checks_loads = bool(forecast.advisory) and not (settings.emergency_limits or settings.shortage)
-        if case.contribution_count and case.contributions and (checks_state or checks_loads):
+        if case.contribution_count and case.contributions and (settings.optimize_discrete_controls or checks_loads):
             with suppress(TimeoutError, StorageError, InputError):
                 async with asyncio.timeout(self._get_preparation_seconds()):
                     record = await read_merge_record(self._blobs, case.contributions)
                 names = {each.feeder for each in record.merged}
-                if checks_state:
-                    forecast, state = await self._limit_state([name for name in record.device_feeders if name in names])
+                if settings.optimize_discrete_controls:
+                    forecast, state = await self._limit_positions(filter(names.__contains__, record.device_feeders))
                 if checks_loads:
                     forecast = await self._ignore_uncarried_loads(forecast, sorted(names))
         return forecast, state
@@ -107,27 +103,19 @@ class ContributionChecks:
             listed = ", ".join(f"feeder {name}" for name in names)
             raise ObstructionError(f"infeasible: an island cannot balance with the rows of {listed}", frozenset(names))
 
-    async def _limit_state(self, names: list[str]) -> tuple[Forecast, InitialState | None]:
+    async def _limit_positions(self, names: Iterable[str]) -> tuple[Forecast, InitialState | None]:
         """A warning counts the unchecked feeders."""
         forecast, state, model = self._forecast, self._state, self._model
-        settings, device_counts = model.header.settings, np.diff(model.index.sections)[:, DEVICE_SECTION]
-        origins_pu = state.voltage_origins.voltage_pu if state else None
+        device_counts = np.diff(model.index.sections)[:, DEVICE_SECTION]
         voltages_pu = {
-            name: np.nan if origins_pu is None else float(origins_pu[self._find_bus_index(name)])
+            name: float(state.voltage_origins.voltage_pu[self._find_bus_index(name)]) if state else np.nan
             for name in names
-            if settings.optimize_discrete_controls and device_counts[self._indices[name]]
+            if device_counts[self._indices[name]]
         }
-        pending, bounds = list[str](), {}
-        if names and settings.max_voltage_change_pu is not None:
-            found = await self._find_voltage_bounds(names)
-            pending, bounds = [name for name in names if name not in found], {k: v for k, v in found.items() if v}
-            for name in voltages_pu.keys() & bounds.keys():
-                voltages_pu[name] = select_checked_voltage(bounds[name], voltages_pu[name], self._get_max_change(name))
         outcomes = await self._plan_returns(voltages_pu, self._get_preparation_seconds(), can_limit_moves=True)
         _raise_if_distant(outcomes)
         self._deferred_names = [name for name, (_, outcome) in outcomes.items() if outcome.needs_voltage]
-        pending += [name for name in voltages_pu if name not in outcomes and name not in pending]
-        if pending:
+        if pending := [name for name in voltages_pu if name not in outcomes]:
             warning = (
                 f"the contributed limits or positions of {len(pending)} feeders were not checked against the next "
                 f"interval, the first being {pending[0]}"
@@ -139,29 +127,9 @@ class ContributionChecks:
             if outcome.fallback_setting is not None
             for device, setting in zip(devices, outcome.fallback_setting.tolist(), strict=True)
         }
-        if fallback_settings or bounds:
-            state = await asyncio.to_thread(add_fallbacks, model.index, state, fallback_settings, bounds)
+        if fallback_settings:
+            state = await asyncio.to_thread(add_fallback_settings, model.index, state, fallback_settings)
         return forecast, state
-
-    async def _find_voltage_bounds(self, names: list[str]) -> dict[str, VoltageRange | None]:
-        forecast, state = self._forecast, self._state  # A contribution has no rows for the transmission network.
-        if state:
-            forecast = state.voltage_origins.apply_to_forecast(forecast, self._model.header.settings)
-
-        def create_check(name: str) -> _Check[VoltageRange | None]:
-            buses, bus = forecast.transmission.buses, self._find_bus_index(name)
-            reachable_pu = float(buses.voltage_min_pu[bus]), float(buses.voltage_max_pu[bus])
-            return partial(find_voltage_bounds, reachable_pu=reachable_pu, max_change_pu=self._get_max_change(name))
-
-        return await self._run_checks({name: create_check(name) for name in names}, self._get_preparation_seconds())
-
-    def _get_max_change(self, name: str) -> float:
-        """Return the pu by which that feeder's bus may change in one interval."""
-        stated_pu, default_pu = self._forecast.max_voltage_change_pu, self._model.header.settings.max_voltage_change_pu
-        assert default_pu is not None
-        return float(
-            np.nan_to_num(np.nan if stated_pu is None else stated_pu[self._find_bus_index(name)], nan=default_pu)
-        )
 
     async def _plan_returns(
         self, voltages_pu: dict[str, float], seconds: float, *, can_limit_moves: bool
@@ -210,7 +178,7 @@ class ContributionChecks:
                     replace(each, initial_columns=state.feeder_columns, interval_hours=state.interval_hours)
                     for each in tables
                 ]
-            buses, bus = remove_voltage_change_limits(own.transmission.buses), self._find_bus_index(name)
+            buses, bus = own.transmission.buses, self._find_bus_index(name)
             limits = float(buses.voltage_min_pu[bus]), float(buses.voltage_max_pu[bus])
             merged, unmerged = (each[self._indices[name]] for each in tables)
             return checks[name](decode_feeder(data), merged, unmerged, self._model.header.settings, limits, check_time)
