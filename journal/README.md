@@ -111,6 +111,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [The warm run of a large secured plan](decisions/plan-homotopy.md)
 - [The memory traffic and the serial parts of a screening](decisions/screening-traffic.md)
 - [Where the plan runs](decisions/plan-placement.md)
+- [Iterations on networks that the solver was not tuned on](decisions/hard-network-iterations.md)
 
 ### Models and files
 
@@ -371,6 +372,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [`tdopf verify` accepted an edited `load_scale`](bugs/verify-ignores-load-scale.md)
 - [A grid's first interval excluded a tap's true position](bugs/first-interval-excludes-true-position.md)
 - [A long secured plan confuses the pairs of an outage and a monitor](bugs/long-plan-confuses-outage-pairs.md)
+- [A diverged feeder ended its worker](bugs/diverged-feeder-ended-its-worker.md)
 
 ## Bugs found in 7f6e97a7
 

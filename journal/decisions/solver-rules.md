@@ -60,7 +60,7 @@ cold by itself.
    puts each DER that has crossed a limit back on it, takes up to five Newton steps on its level, and replies. It stops earlier
    when its balance, stationarity and limit residuals are within `3μ`, `200μ` and `200μ`, and its next step would lower no slack or
    dual by more than twice its value.
-7. **Acceptance.** The step is rejected if the largest primal or mean stationarity residual is not finite, or exceeds all of
+7. **Acceptance.** The step is rejected if a residual is not finite, or if the largest primal one, without the master's slacks, or the mean stationarity residual exceeds all of
    0.1, `1000μ` and three times its previous value. The feeders then return to their state before the round, which is
    repeated with 0.3 of the length, at most twice.
 
@@ -80,7 +80,7 @@ the residuals, so the solution is the same, and the other components keep their 
 |---|---|---|
 | A bus voltage | The larger of 0.04 pu and `√μ`. With feeders, also their windows, and the larger of `3√μ` and three times its last step in this direction. It may always move by 10⁻⁴ pu, or by its mismatch | The bus's present curvature, times the step's excess over the allowed distance, divided by that distance. One more solve, with trial gradients at those buses, estimates the present curvatures |
 | The prices | 100 plus the largest price | The linearized balances are relaxed in proportion to `Δy`, as in stabilized sequential quadratic programming [4] |
-| A slack | A step length of at least 0.7 | Its curvature `z/s` is multiplied by its relative decrease to the power 1.5 |
+| A slack | A step length of at least 0.7 | Its curvature `z/s` is multiplied by its relative decrease to the power 1.5. At `μ ≤ 10⁻³` and from 500 buses, the length must be 1, and the factor is [what stops the step](hard-network-iterations.md) if that is more |
 
 ## Nonconvexity
 
@@ -99,7 +99,7 @@ factor from 0.99 to 1.01, seeded by the feeder's name. Identical DERs then diffe
 ## Flat directions
 
 Where the cost is almost flat, steps stay long at any barrier, and their second-order errors keep the balances open. A
-*proximal term* adds a weight `ρ` to the curvature of every control, voltage and generator, which shortens those steps and leaves
+*proximal term* adds a weight `ρ`, times the cost weight, to the curvature of every control, voltage and generator, which shortens those steps and leaves
 the solution unchanged. A run is *late* after 16 iterations at `μ ≤ 3·10⁻⁴`. `ρ` starts at zero, and the first row that holds applies:
 
 | The iterate | `ρ` |
@@ -169,7 +169,7 @@ falls more slowly and no longer rises. Step 7's factor of three becomes its squa
 stall, after 600 iterations, or if a feeder diverges at the shortest step.
 
 With priced excesses the barrier cannot rise by itself, so a *cycle* also leads to a restoration, twice per run and without tightening. A cycle is eight
-iterations at `μ` below 3·10⁻⁵ with a primal residual above `1000μ`, since the smallest error last fell by 30%.
+iterations at `μ` below 3·10⁻⁵ with a feeder's mismatch or violation above `1000μ`, since the smallest error last fell by 30%.
 
 A run before the diagnosis also fails at a *sign of infeasibility*: a mean multiplier above 10⁴, or a violation that
 changes by less than 5% over four iterates whose step lengths add up to more than 1. That is a feeder's unpriced violation, with or without its voltage mismatch, of at least

@@ -76,6 +76,11 @@ def test_drifting_objective_does_not_hide_a_cycle_off_the_central_path(mismatch,
     assert {index: status for index, status in enumerate(statuses) if status != Status.PROGRESSING} == expected
 
 
+def test_residuals_of_the_master_alone_are_no_cycle():
+    snapshots = [create_snapshot(objective=1000 - 1e-3 * index, primal=1e-2) for index in range(100)]
+    assert set(list_statuses(snapshots, adapt_to_priced_limits(OPTIONS))) == {Status.PROGRESSING}
+
+
 @pytest.mark.parametrize(
     "create_step",
     [

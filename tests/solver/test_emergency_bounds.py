@@ -22,6 +22,7 @@ from tdopf.solver.interface import ConvergenceError, FeederCommand, InfeasibleEr
 from tdopf.solver.protocol import StartParameters
 from testbed.grids import write_grid_directory
 from tests.solver.test_excess_prices import read_rows
+from tests.support.solving import RecordingPool
 
 CAPACITY_MW = 100
 TRANSMISSION = f"""mpc.version = '2';
@@ -345,3 +346,12 @@ def test_cold_start_ignores_the_standalone_warm_start(tmp_path):
     start_run(True)
     assert start_run(False).tobytes() == expected[0].tobytes()
     assert solver.get_warm_start().tobytes() == expected[1].tobytes()
+
+
+def test_diverged_iterate_has_no_avoidable_excess(tmp_path):
+    pool = RecordingPool(grid := create_grid(tmp_path, FIXED_BUS, amps=200))
+    [solver], limits = pool.solvers, grid.header.settings.emergency_limits
+    solver.begin_case(apply_overrides(grid.feeders[0], FeederOverrides({}), grid.header.settings), None, limits)
+    pool.solve_grid(has_priced_limits=True)
+    command, rows, _ = pool.exchanges[-1]
+    assert not np.isfinite(pool.exchange(command, np.full_like(rows, np.nan))).all()

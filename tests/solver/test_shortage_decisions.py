@@ -44,6 +44,13 @@ def test_blocked_steps_lower_the_price_that_shows_a_shortage(price_fraction, bar
     assert [monitor.suggests_shortage(iterate) for iterate in iterates] == expected
 
 
+@pytest.mark.parametrize(("price_fraction", "expected"), [(0.01, False), (1.1, True)])
+def test_mostly_reactive_load_shows_a_shortage_by_its_price_per_mvar(price_fraction, expected):
+    iterate = create_iterate(0.0, barrier=10.0, length=1.0)
+    iterate.problem.formulation.load[0], iterate.master.y[0, 1] = 0.001 + 0.5j, price_fraction * TRIGGER_PRICE
+    assert ShortageMonitor().suggests_shortage(iterate) == expected
+
+
 @pytest.mark.parametrize(
     ("has_rows", "barrier", "expected"), [(True, 1e-6, False), (True, 1e-3, True), (False, 1e-6, True)]
 )

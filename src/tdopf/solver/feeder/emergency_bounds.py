@@ -277,9 +277,9 @@ class EmergencyBounds:
     def _find_avoidable_excess(self, formulation: Formulation, subproblem: Subproblem, kinds: BoolArray) -> float:
         """Return the rounded bus voltage if controls could reduce the largest excess of one of ``kinds``, else 0."""
         values, bus_voltage = measure_limit_values(formulation, subproblem), float(subproblem.scalars["voltage"])
-        voltage = ALLOWANCE_MARGIN_PU * round(bus_voltage / ALLOWANCE_MARGIN_PU)
-        if self._unloaded or not self._ordinary_values:
+        if self._unloaded or not self._ordinary_values or not np.isfinite(bus_voltage):  # An iterate can diverge.
             return 0.0
+        voltage = ALLOWANCE_MARGIN_PU * round(bus_voltage / ALLOWANCE_MARGIN_PU)
 
         def is_avoidable(least: LimitValues) -> bool:
             is_larger = values.find_exceeded_kinds(self._admit_largest_excesses(least), _TOLERANCE)

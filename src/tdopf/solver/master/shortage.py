@@ -35,6 +35,7 @@ class ShortageMonitor:
     def suggests_shortage(self, iterate: CoupledIterate) -> bool:
         """Record ``iterate``, and return whether one more MW of some bus's load costs far more than any offer.
 
+        A mostly reactive load counts per Mvar, since the barrier's own price of Q would otherwise be multiplied.
         At a warm start's barrier, a shortage blocks the steps, so the prices rise slowly. A lower one then counts.
         Late in a run with N-1 rows, a single step can overshoot a price, so it must be high in two iterates.
         """
@@ -43,7 +44,8 @@ class ShortageMonitor:
         is_blocked = sum(self._lengths) < _BLOCKED_STEP_COUNT * _BLOCKED_LENGTH
         is_blocked &= options.rounding_barrier < iterate.barrier < options.shortage_barrier
         q_per_p = np.divide(load.imag, load.real, out=np.zeros(len(load)), where=load.real > 0)
-        largest_price = (prices[:, 0] + q_per_p * prices[:, 1]).max() / iterate.weights.cost
+        load_prices = (prices[:, 0] + q_per_p * prices[:, 1]) / np.maximum(abs(q_per_p), 1.0)
+        largest_price = load_prices.max() / iterate.weights.cost
         trigger_price = options.shortage_trigger_price * (_BLOCKED_PRICE_FRACTION if is_blocked else 1.0)
         was_exceeded, self._was_exceeded = self._was_exceeded, bool(largest_price > trigger_price)
         is_late = bool(iterate.problem.security) and iterate.barrier < options.rounding_barrier
