@@ -52,4 +52,23 @@ The evidence is that the last solve reached a solution in a third of this case's
 The last forecast's duration alone [was no evidence](../bugs/harmless-row-costs-slow-interval.md) after a load step, hence the test of the loads. A solve that is slow but keeps lowering its barrier is not stopped,
 because its cause, such as a lost site, would slow the required solve as much.
 
-**What it costs.** A forecast that looks easy but is not can lose up to a quarter of its time to the plan or to a failed run. One whose direct solve stalls is saved only if its required solve fits into what is left.
+## Suspicious terms
+
+A result that sheds load while terms withhold power is compared with one without them. The required solve had served as a first comparison, and a third solve followed unless it shed as much.
+
+| With seed 20001 | Suspected | Of those, with a third solve |
+|---|---|---|
+| `case10192_epigrids` with 200 feeders, 18:55-19:40 | 10 of 10 | 3 |
+| With 2,400 feeders, 18:40 and 18:45 | 2 of 2 | 2. Without the offers they shed 93 MW instead of 105, and 110 instead of 135 |
+
+The comparison is now one solve without the offers, which ends at its first solution if that sheds as much. So a forecast has at most two solves for it, in any order of the work.
+
+`case19402_goc` always sheds 12 MW, and seems to have had that second solve in every forecast at full size. With 200 feeders, its suspects were batteries that are worth 1,000-3,000 $/MWh within their feeders, at buses with prices of 14-134.
+Such a battery now counts only up to its own feeder's shed load.
+
+**The evening peak still has two solves,** and they stand in the way of the p99. Counting only a battery's unused power lowers the estimate fourfold, but removed no suspicion there.
+Carrying the verdict to the next forecast was not built: it would drop or keep terms untested, and each renewal would still be among the slowest forecasts.
+
+## The cost
+
+A forecast that looks easy but is not can lose up to a quarter of its time to the plan or to a failed run. One whose direct solve stalls is saved only if its required solve fits into what is left.

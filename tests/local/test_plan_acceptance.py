@@ -76,3 +76,14 @@ def test_bound_of_a_battery_that_makes_its_feeder_infeasible_is_dropped(tmp_path
     replace_terms(monkeypatch, battery_p_max_mw=[0])
     files = solve_rows(read_feeder_grid(tmp_path, STORAGE, amps=80), HEADER + LATER_ROW)
     assert "the binding interval was infeasible" in list_plan_warnings(files)[0]
+
+
+def test_storage_at_a_bus_with_cheap_power_is_not_suspected_of_distant_shedding(tmp_path, monkeypatch):
+    """Bus 1 is short behind its lines, and the battery relieves only its own feeder."""
+    replace_terms(monkeypatch, battery_discharge_cost_per_mwh=[4500])
+    cases, solve_master = [], Case.solve_master
+    monkeypatch.setattr(Case, "solve_master", lambda case, *a, **k: cases.append(case) or solve_master(case, *a, **k))
+    fields = "mpc.bus(1, 3) = 41; mpc.bus(2, 3) = 0; mpc.gen(1, 9) = 0; mpc.gen(2, 9) = 0; mpc.branch(:, 6) = 20;"
+    files = solve_rows(read_feeder_grid(tmp_path, STORAGE, amps=80, fields=fields, shortage={}), HEADER + LATER_ROW)
+    assert read_summary(files)["unserved_mw"] == pytest.approx(1, abs=0.1)
+    assert sum(bool(case.plan_terms) for case in cases) == 1

@@ -54,17 +54,17 @@ def revise_terms(applied: AppliedPlan, case: Case, outcome: SolvedCase | SolveEr
         index >= 0 and (rows := results[index].check.excesses) and rows["exceeds_emergency"].any() for index in owners
     ):
         return _drop_ranges(applied, "an emergency limit was exceeded")
-    if _could_serve_load(horizon, by_range, shed_mw):
+    if _could_serve_load(horizon, by_range, outcome, shed_mw):
         return _drop_ranges(applied, _SHED_REASON)
     if by_range.max(initial=0.0) > compute_largest_cost(horizon):
         return _drop_ranges(applied, "a price exceeded the cap of the opportunity costs")
-    if not _could_serve_load(horizon, by_offer, shed_mw):
+    if not _could_serve_load(horizon, by_offer, outcome, shed_mw):
         return None
     plan = replace(applied.plan, transfer=_remove_costs(applied))
     return replace(applied, plan=plan, warnings=(_COST_WARNING + _SHED_REASON,), suspected=(applied, shed_mw))
 
 
-def _could_serve_load(horizon: Horizon, prices: FloatArray, shed_mw: float) -> bool:
+def _could_serve_load(horizon: Horizon, prices: FloatArray, solved: SolvedCase, shed_mw: float) -> bool:
     """Return whether the units that are withheld at ``prices``, a field of ``Withholding``, may add to ``shed_mw``."""
     if shed_mw <= _SHED_TOLERANCE_MW or not horizon.shortage:
         return False
@@ -72,9 +72,15 @@ def _could_serve_load(horizon: Horizon, prices: FloatArray, shed_mw: float) -> b
     storage_mw = np.bincount(batteries.feeder_index + 1, compute_rated_power(batteries), count + 1)[1:]
     range_mw = np.append(generators.p_max_mw - generators.p_min_mw, 2 * storage_mw)
     # A MW of a unit is worth its price, so it serves at most that part of a MW of lost load.
-    fraction = (prices / horizon.shortage.lost_load_price_per_mwh).clip(max=1)
-    is_suspect = fraction > _SUSPECTED_FRACTION
-    return bool(range_mw[is_suspect] @ fraction[is_suspect] > _SUSPECTED_FRACTION * shed_mw)
+    lost_load_price = horizon.shortage.lost_load_price_per_mwh
+    fraction = (prices / lost_load_price).clip(max=1)
+    served_mw = np.where(fraction > _SUSPECTED_FRACTION, range_mw, 0.0) * fraction
+    # Where power is cheap at its bus, a feeder's storage is worth more only to that feeder's own load.
+    bus_price = solved.master.unpriced_solution.price_per_mwh[horizon.feeders.bus_index]
+    own_mw = [each.check.totals.shed_mw if each.check.totals else 0.0 for each in solved.feeder_results]
+    limit_mw = np.where(bus_price <= _SUSPECTED_FRACTION * lost_load_price, own_mw, np.inf)
+    served_mw[len(served_mw) - count :] = served_mw[len(served_mw) - count :].clip(max=limit_mw)
+    return bool(served_mw.sum() > _SUSPECTED_FRACTION * shed_mw)
 
 
 def _drop_ranges(applied: AppliedPlan, reason: str) -> AppliedPlan:
