@@ -373,6 +373,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A grid's first interval excluded a tap's true position](bugs/first-interval-excludes-true-position.md)
 - [A long secured plan confuses the pairs of an outage and a monitor](bugs/long-plan-confuses-outage-pairs.md)
 - [A diverged feeder ended its worker](bugs/diverged-feeder-ended-its-worker.md)
+- [After a forecast that was cut short, every later one missed its deadline](bugs/direct-solve-after-cut-short-case.md)
 
 ## Bugs found in 7f6e97a7
 

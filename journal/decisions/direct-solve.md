@@ -49,8 +49,8 @@ So one solve is possible only if the whole solve comes first, and no order that 
 The evidence is that the last solve reached a solution in a third of this case's time, that the loads have moved by at most 5% since, that the plan is ready within a tenth of the time, and that no run fails.
 [The manual](../../docs/reference/deadline.md#the-order-of-work) has the rules. The durations only choose the order, and the whole result is the same in each.
 
-The last forecast's duration alone [was no evidence](../bugs/harmless-row-costs-slow-interval.md) after a load step, hence the test of the loads. A solve that is slow but keeps lowering its barrier is not stopped,
-because its cause, such as a lost site, would slow the required solve as much.
+The last forecast's duration alone [was no evidence](../bugs/harmless-row-costs-slow-interval.md) after a load step, hence the test of the loads. A solve that is slow but keeps halving its barrier is not stopped,
+because its cause, such as a lost site, would slow the required solve as much. N-1 corrections are [the exception](../bugs/direct-solve-after-cut-short-case.md), since that solve has none.
 
 ## Suspicious terms
 

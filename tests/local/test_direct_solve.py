@@ -1,7 +1,9 @@
 """How often a case with a plan solves its binding interval, on the virtual clock of ``test_deadline.py``."""
 
+import asyncio
 import json
 from dataclasses import replace
+from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -10,9 +12,13 @@ import pytest
 from tdopf.formats.result.files import INITIAL_STATE_FILE
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
+from tdopf.results.case_executor import SolveStoppedError
 from tdopf.results.look_ahead import acceptance, policy, solves
+from tdopf.results.look_ahead.direct_solve import DirectSolveMonitor
+from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import termination
+from tdopf.solver.master.path import Outcome, SolvePath
 from tests.local.test_deadline import (
     LARGE_NETWORK_OPTIONS,
     STEPS,
@@ -21,6 +27,7 @@ from tests.local.test_deadline import (
     create_grids,
     describe_result,
 )
+from tests.support.simulated_cluster import run_in_virtual_time
 from tests.support.virtual_case import FORECAST_DIGEST, solve_until_deadline, spend_time
 
 DEADLINE_SECONDS = 1000
@@ -86,6 +93,32 @@ def test_stalled_direct_solve_leaves_time_for_the_required_one(solver):
     with mock.patch("tdopf.solver.master.loop.assess_iterate", assess_iterate):
         timed = solve_next_forecast(solver, deadline_seconds=300, intercept_iteration=stall_solves_with_terms)
     assert timed.seconds <= 300 and describe_result(timed) == (False, True)
+
+
+def test_solve_that_was_cut_short_is_no_evidence_for_a_direct_one(solver):
+    solver.plan_state = solver.plan_state.forget_duration()
+    timed = solve_next_forecast(solver, intercept_iteration=lambda count, _: count > 1 and spend_time(2000))
+    solver.plan_state = timed.outcome.plan_state
+    assert timed.outcome.has_plan_fallback and solve_next_forecast(solver).solve_count == 2
+
+
+@pytest.mark.parametrize(("stage", "stop_range"), [("screening", (53, 58)), ("cold", None)])
+def test_progressing_direct_solve_yields_only_while_it_corrects_n1_rows(stage, stop_range):
+    """Its first screening ends after 10 s, so the required solve gets 30 s before the cutoff at 85.5 s."""
+
+    async def find_stop_time():
+        monitor, path = DirectSolveMonitor(TimeBudget(0.0, 90.0), 5.0, lambda: False), SolvePath()
+        for seconds in range(1, 90):
+            await asyncio.sleep(1)
+            if seconds == 10:
+                path.record_stage(stage, Outcome.ROWS_ADDED)
+            try:
+                monitor.check_progress(SimpleNamespace(barrier=1 / seconds), path)
+            except SolveStoppedError:
+                return seconds
+
+    seconds = run_in_virtual_time(find_stop_time())
+    assert stop_range[0] < seconds < stop_range[1] if stop_range else seconds is None
 
 
 def test_failed_run_of_a_direct_solve_is_followed_by_the_required_solve(solver):

@@ -108,6 +108,13 @@ def test_plan_is_published_verified_and_replayed(cluster, client, grid, tmp_path
     assert "offset_minutes" in run_tdopf("table", grid, "plan", cluster=cluster)
 
 
+def test_forecast_after_a_failed_one_begins_with_its_required_solve(client, grid):
+    wait_for_result(client, submit_table(client, grid, 0))
+    assert client.wait_for_case(submit_table(client, grid, 1, TABLE + ",bus.*,,,1000\n")).status == "failed"
+    phases = [list(wait_for_result(client, submit_table(client, grid, index)).info.phase_seconds) for index in (2, 3)]
+    assert [each.index("feeders") < each.index("plan") for each in phases] == [True, False]
+
+
 def test_failed_plan_is_reported_and_loses_no_interval(cluster, client, grid, switch_directory):
     with activate_switch(switch_directory, FAILURE_SWITCH):
         result = wait_for_result(client, submit_table(client, grid, 0))

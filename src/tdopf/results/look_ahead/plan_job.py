@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from math import inf
 from typing import Any
@@ -30,8 +30,12 @@ class PlanState:
     exact_feeders: ExactFeeders | None = None
     warm_start: bytes | None = None
     # These two only decide whether the next case has a direct solve.
-    first_solution_seconds: float = inf  # Of its last solve, if that had a deadline.
+    first_solution_seconds: float = inf  # Of its last whole solve, if that had a solution and a deadline.
     load_mw: FloatArray | None = None  # Of each bus, and then of each feeder.
+
+    def forget_duration(self) -> "PlanState":
+        """Return the state with which the next case has no direct solve."""
+        return replace(self, first_solution_seconds=inf)
 
     def get_exact_feeders(self, case: Case) -> ExactFeeders | None:
         exact = self.exact_feeders

@@ -18,6 +18,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import compress
+from math import inf
 from typing import Generic
 
 from tdopf.formats.forecast.initial_state import InitialState, replace_island_rows, replace_plan_rows
@@ -123,7 +124,7 @@ class _CaseWork(Generic[Result_co]):
         job = self._plan_job
         try:
             candidate = await (self._solve_until_cutoff() if self._budget.is_limited else self._solve_and_verify())
-            seconds = self._solves.get_first_solution_seconds()
+            seconds = inf if candidate.is_cut_short else self._solves.get_first_solution_seconds()
             plan_state = await job.conclude_plan(candidate.solution.solved, seconds) if job else None
         except BaseException:
             if job:
@@ -151,7 +152,7 @@ class _CaseWork(Generic[Result_co]):
 
     async def _record_incumbents(self) -> None:
         """Such an outcome leaves the preceding plan's state, without the evidence for a direct solve."""
-        best, plan_state = None, PlanState(self._previous.exact_feeders, self._previous.warm_start)
+        best, plan_state = None, self._previous.forget_duration()
         while self._record_incumbent:
             best = await self._solves.incumbent.wait_for_improvement(best)
             await self._record_incumbent(self._create_outcome(best, plan_state if self._plan_job else None))
@@ -333,7 +334,8 @@ class _CaseWork(Generic[Result_co]):
         solves = self._solves
         solve_whole = partial(solves.solve_whole, case, revise, is_comparison=is_comparison)
         if self._budget.is_limited and not (solves.has_required_solve or solves.incumbent.has_candidate):
-            monitor = DirectSolveMonitor(self._budget, self._previous.first_solution_seconds)
+            seconds = self._previous.first_solution_seconds
+            monitor = DirectSolveMonitor(self._budget, seconds, lambda: solves.incumbent.has_candidate)
             try:
                 return await solve_whole(monitor.check_progress)
             except SolveStoppedError:

@@ -50,8 +50,8 @@ class CaseSolves(Generic[Result_co]):
         self._unplanned: Candidate[Result_co] | SolveError | None = None  # The end of the whole solve without a plan.
 
     def get_first_solution_seconds(self) -> float:
-        """Return that of the last solve which has one. It is unknown, and so infinite, without a deadline."""
-        return self._whole_solution_seconds or self._first_solution_seconds or inf
+        """Return that of the last whole solve. It is infinite without such a solution, and without a deadline."""
+        return self._whole_solution_seconds or inf
 
     def estimate_planned_seconds(self) -> float:
         """Return the least time in which a solve with the plan's terms can be expected to have a solution."""

@@ -174,6 +174,8 @@ class CaseRunner:
             recorded.solve_id if recorded else None,
         )
         previous = None if must_start_cold(case) else warm_state.plan
+        if previous and transitions.get_current_failure(self._grid):  # A failed case leaves no state that shows it.
+            previous = previous.forget_duration()
         is_published, has_contributions = False, case.kind is CaseKind.FORECAST and case.contribution_count > 0
         check_island = checks.check_islanded_feeders if has_contributions else None
 
