@@ -36,7 +36,12 @@ On the shared machine, which is bound by arithmetic as much as by memory, three 
 | `case19402_goc` | 1.33-1.66 | 1.16-1.41 |
 | `case10192_epigrids` | 0.56-0.67 | 0.60-0.70 |
 
-`benchmarks.contingencies CASE --processes 32` measures the contended case.
+**On 32 idle cores, the gain was smaller than the counts predict.** At 33dd783e, which lacks the tolerance of 1e-3 pu and the groups below, a warm forecast of `case10192_epigrids` screened for 0.9-1.0 s and 22 core-seconds.
+It had taken 1.1 s and about 23, though without a partial screening. `case13659_pegase` took 84 core-seconds per complete screening and `case19402_goc` 123, both with several partial screenings, gradients and margins; the first had taken 100.
+Those runs do not separate the parts. `benchmarks.contingencies CASE --processes 32` does, and has not been run on an idle machine.
+
+**Groups of lanes.** Up to three groups of 16 lanes visit each chunk of rows in turn, and so read its coefficients once. On the shared machine, `case19402_goc` took 0.78-1.08 ms per checked outage instead of 0.94-1.11, and 13% less at the median.
+`case10192_epigrids` did not gain, and `case13659_pegase` lost about 10%. So groups share a sweep only where the factors are larger than one group's voltages.
 
 **The findings are the same.** On every outage of seven other PGLib networks, 34,465 in all, no status and none of 53,486 listed limits changed. The largest difference was 0.023 MVA, and on the other six 2e-5.
 `benchmarks.security statuses --count 1500 --seed 20011` finds no missed and no false solution in 18,453 outages. One of them changed to `not_converged`; its earlier state had a bus at 1.45 pu.

@@ -102,6 +102,8 @@ def test_findings_and_states_do_not_depend_on_the_shards(monkeypatch):
     assert len(expected.flows.outage) > 100 and not expected.outages.is_converged.all()
     monkeypatch.setattr(findings_module, "_PENDING_ROW_COUNT_MIN", 0)
     monkeypatch.setattr(lane_solver, "_QUEUE_LENGTH", 7)
+    monkeypatch.setattr(lane_solver, "_CASES_PER_GROUP_MIN", 10)
+    monkeypatch.setattr(lane_solver, "_SHARED_BLOCKS_PER_ROW_MIN", 0)
     shards = np.split(random.permutation(outages), [0, 1, 18, 200])
     parts = [OutageScreener(point).screen_outages(query.select_outages(shard)) for shard in shards]
     assert encode_value(merge_findings(query, parts)) == encode_value(expected)

@@ -5,6 +5,7 @@ Lanes that have finished wait until most have. Their states are then examined in
 
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -56,6 +57,9 @@ from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, co
 from tdopf.solver.options import ContingencyOptions
 
 _QUEUE_LENGTH = 512  # Cases whose sensitivities are held at once: about 16 bytes for each case and controlled site.
+# Groups of lanes share a sweep. Each ends with a partly idle one, so a group needs several cases per lane.
+_GROUP_COUNT_MAX, _CASES_PER_GROUP_MIN = 3, 128
+_SHARED_BLOCKS_PER_ROW_MIN = 256 / 40  # The bytes of a row's voltages, over those of a block's factors and indices.
 _FINISHED_LANE_COUNT_MIN = 12  # At which the finished lanes are examined and refilled.
 _NEGLIGIBLE_MISMATCH_PU = 1e-12  # Of the operating point. Smaller ones would become subnormal in float32.
 
@@ -93,6 +97,20 @@ class _Queue(NamedTuple):
     demand_by_injection: SingleArray  # [port, (P, Q), controlled site]
 
 
+@dataclass(slots=True)
+class _Backlog:
+    """The cases that no lane has taken yet."""
+
+    queues: Iterator[_Queue]
+    queue: _Queue
+    waiting_count: int
+    position: int = 0  # In ``queue.order``.
+
+
+def _count_active_lanes(state: LaneState) -> int:
+    return int(np.count_nonzero((state.cases.status == STARTING) | (state.cases.status == RUNNING)))
+
+
 class LaneSolver:
     def __init__(self, island: Island, options: ContingencyOptions, work_counts: Counter[str]) -> None:
         self._island, pattern, rows = island, island.graph.pattern, island.controlled_rows
@@ -116,29 +134,48 @@ class LaneSolver:
 
         ``is_coarse`` has an entry for each of ``cases``; see ``ScreeningQuery``.
         """
-        network, sources = self._island.network, self._island.sources._replace(base_demand=self._base_demand)
-        vectors, lanes, _ = state = allocate_lane_state(self._island, self._intact, self._sites.intact_limits)
         # Neighbours in the elimination order share most of their paths.
         indices = indices[np.argsort(self._island.graph.row_of_bus[cases.port_bus[indices]].min(axis=1), kind="stable")]
         parts = np.array_split(indices, -(-len(indices) // _QUEUE_LENGTH))
         queues = (self._build_queue(cases, part, is_coarse[part]) for part in parts)
-        queue, position, waiting_count = next(queues), 0, len(indices)
-        while waiting_count:
-            stop = _start_cases(sources, self._sites, queue, position, state, self._settings)
-            position, waiting_count = stop, waiting_count - (stop - position)
-            if position == len(queue.case) and waiting_count:
-                queue, position = next(queues), 0
-                continue
-            largest_active_count = LANE_COUNT - _FINISHED_LANE_COUNT_MIN if waiting_count else 0
-            while (
-                active_count := np.count_nonzero((lanes.status == STARTING) | (lanes.status == RUNNING))
-            ) > largest_active_count:
-                run_sweep(network, self._sites, self._sweep, vectors, lanes)
+        backlog = _Backlog(queues, next(queues), len(indices))
+        states = [
+            allocate_lane_state(self._island, self._intact, self._sites.intact_limits)
+            for _ in range(self._choose_group_count(len(indices)))
+        ]
+        while True:
+            for state in states:
+                yield from self._refill_lanes(state, backlog)
+            if not (states := [state for state in states if _count_active_lanes(state)]):
+                return
+            groups = tuple(state[:2] for state in states * _GROUP_COUNT_MAX)[:_GROUP_COUNT_MAX]  # Of one Numba type.
+            run_sweep(self._island.network, self._sites, self._sweep, groups, len(states))
+            for state in states:
+                self._work_counts.update(sweeps=1, lane_steps=_count_active_lanes(state))
                 update_controls(state, self._settings)
-                self._work_counts.update(sweeps=1, lane_steps=int(active_count))
-                yield None
+            yield None
+
+    def _choose_group_count(self, case_count: int) -> int:
+        """Groups compete for the cache, so they share sweeps only if the factors are larger than their voltages."""
+        pattern = self._factors.pattern
+        if len(pattern.block_column) < _SHARED_BLOCKS_PER_ROW_MIN * len(pattern.row_start):
+            return 1
+        return min(-(-case_count // _CASES_PER_GROUP_MIN), _GROUP_COUNT_MAX)
+
+    def _refill_lanes(self, state: LaneState, backlog: _Backlog) -> Iterator[FinishedLanes]:
+        """If enough lanes have finished, yield those that have converged, and start the next cases in all of them."""
+        (vectors, lanes, _), sources = state, self._island.sources._replace(base_demand=self._base_demand)
+        while _count_active_lanes(state) <= (LANE_COUNT - _FINISHED_LANE_COUNT_MIN if backlog.waiting_count else 0):
             if len(converged := np.flatnonzero(lanes.status == CONVERGED)):
                 yield FinishedLanes(converged, lanes.case[converged], vectors.slack[converged], vectors.voltage)
+            if not backlog.waiting_count:
+                return
+            while True:
+                stop = _start_cases(sources, self._sites, backlog.queue, backlog.position, state, self._settings)
+                backlog.position, backlog.waiting_count = stop, backlog.waiting_count - (stop - backlog.position)
+                if stop < len(backlog.queue.case) or not backlog.waiting_count:
+                    break
+                backlog.queue, backlog.position = next(backlog.queues), 0
 
     def _correct_operating_point(self) -> tuple[SingleArray, FloatArray]:
         """Return ``SweepFactors.base_step``, and the controlled sites' Q after that step.

@@ -6,6 +6,7 @@ A mismatch is divided by its bus's relative voltage, which makes the equations m
 
 The time of a sweep is that of its memory traffic. So the backward substitution, the mismatches and the next forward
 substitution share one pass: as soon as a subtree has its new voltages, its rows do the rest while they are cached.
+Several groups of lanes visit each chunk of rows in turn, so that its coefficients are read from memory once.
 """
 
 from typing import Any, NamedTuple
@@ -76,46 +77,66 @@ def add_product(sum_real: Any, sum_imaginary: Any, factor: complex, real: Any, i
 
 
 @compile_in_place
-def run_sweep(
-    network: IslandNetwork, sites: SiteTable, sweep: SweepFactors, vectors: LaneVectors, cases: LaneCases
-) -> None:
+def run_sweep(network: IslandNetwork, sites: SiteTable, sweep: SweepFactors, groups: Any, group_count: int) -> None:
     """Take a step, and write the next right-hand side, the largest mismatch and the state of the controlled sites.
 
-    A lane that is ``STARTING`` begins at the operating point. One that has converged keeps its voltages.
+    ``groups`` is a tuple of (``LaneVectors``, ``LaneCases``), of which the first ``group_count`` are used. A lane that
+    is ``STARTING`` begins at the operating point. One that has converged keeps its voltages.
     """
+    for index in range(group_count):
+        _begin_sweep(sites, sweep, groups[index][0], groups[index][1])
+    for visit in range(len(sweep.order.complete_start) - 1):
+        for index in range(group_count):
+            vectors, cases = groups[index]
+            _visit_chunk(network, sites, sweep, vectors, cases, visit)
+    for index in range(group_count):
+        step = groups[index][0].step
+        store_lanes(step, 2 * len(step) - 2, 0.0)
+        store_lanes(step, 2 * len(step) - 1, 0.0)
+        _substitute_row_forward(sweep, step, np.uint32(len(step) - 1))
+
+
+@compile_inline
+def _list_lane_sets(cases: LaneCases) -> _LaneSets:
     starting_bits = stopped_bits = idle_bits = 0
     for lane, status in enumerate(cases.status):
         starting_bits |= (status == STARTING) << lane
         stopped_bits |= (status != RUNNING) << lane
         idle_bits |= (status == IDLE) << lane
-    lanes = _LaneSets(starting_bits, stopped_bits, starting_bits | idle_bits)
+    return _LaneSets(starting_bits, stopped_bits, starting_bits | idle_bits)
+
+
+@compile_inline
+def _begin_sweep(sites: SiteTable, sweep: SweepFactors, vectors: LaneVectors, cases: LaneCases) -> None:
+    lanes = _list_lane_sets(cases)
     _add_setpoint_steps(sites, sweep, vectors, cases, lanes)
     _compensate_outages(sweep.factors, vectors, cases)
-    step, order, slack_row = vectors.step, sweep.order, np.uint32(len(vectors.step) - 1)
-    slack_step = _substitute_row(sweep, vectors, slack_row, lanes)[0]
-    total_slack = replace_lanes(load_lanes(vectors.slack, 0), lanes.restarted, 0.0) + slack_step
-    store_lanes(vectors.slack, 0, total_slack)
-    slack, norm = total_slack / load_lanes(vectors.total_weight, 0), convert_lanes(0.0, step)
-    chunk_count = len(order.complete_start) - 1
-    for visit in range(chunk_count):
-        first_row = (chunk_count - 1 - visit) * CHUNK_ROW_COUNT
-        for row in range(min(first_row + CHUNK_ROW_COUNT, len(step) - 1) - 1, first_row - 1, -1):
-            angle_step, voltage_step = _substitute_row(sweep, vectors, np.uint32(row), lanes)
-            _move_voltage(network, vectors, np.uint32(row), angle_step, voltage_step, lanes.restarted)
-        start, stop = np.int64(order.complete_start[visit]), np.int64(order.complete_start[visit + 1])
-        for index in range(stop - start):
-            # The next chunk's lanes arrive during the arithmetic of this one.
-            prefetch_lanes(vectors.voltage, 2 * (first_row - index) - 1)
-            prefetch_lanes(vectors.voltage, 2 * (first_row - index) - 2)
-            complete_row = order.complete_row[np.uint64(stop - 1 - index)]
-            norm = _evaluate_row(network, sites, vectors, cases, complete_row, slack, norm)
-        for index in range(stop - start):
-            prefetch_lanes(step, 2 * (first_row - index) - 1)
-            prefetch_lanes(step, 2 * (first_row - index) - 2)
-            _substitute_row_forward(sweep, step, np.uint32(start + index))
-    store_lanes(step, 2 * slack_row, 0.0)
-    store_lanes(step, 2 * slack_row + 1, 0.0)
-    _substitute_row_forward(sweep, step, slack_row)
+    slack_step = _substitute_row(sweep, vectors, np.uint32(len(vectors.step) - 1), lanes)[0]
+    store_lanes(vectors.slack, 0, replace_lanes(load_lanes(vectors.slack, 0), lanes.restarted, 0.0) + slack_step)
+    store_lanes(vectors.mismatch, 0, 0.0)
+
+
+@compile_inline
+def _visit_chunk(
+    network: IslandNetwork, sites: SiteTable, sweep: SweepFactors, vectors: LaneVectors, cases: LaneCases, visit: int
+) -> None:
+    step, order, lanes = vectors.step, sweep.order, _list_lane_sets(cases)
+    first_row = (len(order.complete_start) - 2 - visit) * CHUNK_ROW_COUNT
+    for row in range(min(first_row + CHUNK_ROW_COUNT, len(step) - 1) - 1, first_row - 1, -1):
+        angle_step, voltage_step = _substitute_row(sweep, vectors, np.uint32(row), lanes)
+        _move_voltage(network, vectors, np.uint32(row), angle_step, voltage_step, lanes.restarted)
+    slack, norm = load_lanes(vectors.slack, 0) / load_lanes(vectors.total_weight, 0), load_lanes(vectors.mismatch, 0)
+    start, stop = np.int64(order.complete_start[visit]), np.int64(order.complete_start[visit + 1])
+    for index in range(stop - start):
+        # The next chunk's lanes arrive during the arithmetic of this one.
+        prefetch_lanes(vectors.voltage, 2 * (first_row - index) - 1)
+        prefetch_lanes(vectors.voltage, 2 * (first_row - index) - 2)
+        complete_row = order.complete_row[np.uint64(stop - 1 - index)]
+        norm = _evaluate_row(network, sites, vectors, cases, complete_row, slack, norm)
+    for index in range(stop - start):
+        prefetch_lanes(step, 2 * (first_row - index) - 1)
+        prefetch_lanes(step, 2 * (first_row - index) - 2)
+        _substitute_row_forward(sweep, step, np.uint32(start + index))
     store_lanes(vectors.mismatch, 0, norm)
 
 
