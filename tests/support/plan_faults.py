@@ -22,6 +22,7 @@ INTERRUPTED_SWITCH = "case interrupted"  # Two coordinators have started each ca
 LARGE_SWITCH, SCREENING_PAUSE_SWITCH, SCREENING_FAILURE_SWITCH = "plan large", "screening pause", "screening failure"
 # A case has no spare time, and its solve with terms never ends. Nor does any solve of its second start.
 ENDLESS_SWITCH, RECORDED_FILE = "endless solves", "incumbent recorded"
+NO_SPARE_TIME_SWITCH = "no spare time"
 LARGE_PLAN_OPTIONS = replace(PLAN_OPTIONS, security=SecurityOptions(exact_bus_limit=0))
 
 
@@ -85,6 +86,10 @@ def install_endless_solves(switch_directory):
     def get_cutoff_time(budget):
         return budget.start_time if is_active() and budget.start_count else cutoff_time(budget)
 
+    def get_spare_end_time(budget):
+        has_none = is_active() or (switch_directory / NO_SPARE_TIME_SWITCH).exists()
+        return budget.start_time if has_none else spare_end_time(budget)
+
     Case.solve_master, ForecastOwner.record_incumbent = solve_with_faults, record_with_file
-    TimeBudget.spare_end_time = property(lambda budget: budget.start_time if is_active() else spare_end_time(budget))
+    TimeBudget.spare_end_time = property(get_spare_end_time)
     TimeBudget.cutoff_time = property(get_cutoff_time)

@@ -3,7 +3,7 @@
 import io
 import time
 import uuid
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
 import pandas as pd
 import pytest
@@ -16,6 +16,7 @@ from testbed.cluster import start_cluster, wait_until
 from testbed.patching import activate_switch, patch_nodes
 from testbed.service import format_interval, open_http, run_tdopf, write_grid
 from testbed.solving_cluster import get_leader, wait_until_replicated
+from tests.local.test_followed_plans import STORAGE, read_feeder_grid
 from tests.support import plan_faults
 from tests.support.plan_faults import FAILURE_SWITCH, PAUSE_SWITCH, STARTED_FILE, TIMEOUT_SWITCH, install_plan_faults
 from tests.support.two_bus_grid import read_two_bus_grid
@@ -218,6 +219,21 @@ def test_unit_starts_to_ramp_for_an_outage_that_binds_later(client, tmp_path):
     result = wait_for_result(client, submit_table(client, "secure", 0, "offset_minutes,element,p_mw\n5,bus.2,200"))
     assert result.summary.security == "secure" and result.summary.look_ahead_minutes == 10
     assert result.read_table("generators").p_mw[2] == pytest.approx(20, abs=1)
+
+
+def test_feeders_are_reduced_within_a_required_solve_that_continues(cluster, client, tmp_path, switch_directory):
+    options = {"fields": "mpc.branch(:, 6) = 140;", "ramps": "gen.3,20", "security": {"outages": ["branch.*"]}}
+    results = []
+    for has_spare_time in (True, False):
+        (directory := tmp_path / (grid := uuid.uuid4().hex)).mkdir()
+        read_feeder_grid(directory, STORAGE, name=grid, **options)
+        wait_until_replicated(cluster, client.add_grid(directory).grid.name)
+        with nullcontext() if has_spare_time else activate_switch(switch_directory, plan_faults.NO_SPARE_TIME_SWITCH):
+            case = submit_table(client, grid, 0, "offset_minutes,element,p_mw\n5,bus.2,200")
+            results.append(wait_for_result(client, case))
+    assert [result.summary.look_ahead_minutes for result in results] == [10, 10]
+    for name in ("generators", "buses", "ders"):  # The digests differ with the names of the grids.
+        assert results[0].read_table(name).equals(results[1].read_table(name))
 
 
 @pytest.mark.parametrize(("is_failing", "expected_mw"), [(False, 20), (True, 0)])
