@@ -15,3 +15,6 @@ When two records are merged, a token that either has revoked stays revoked, and 
 **Cost.** One optional field. A gateway of b9ffad89 drops it, and a backup lists every earlier token as revoked; both then exclude the rows, which is the safe side.
 
 **Tests.** Three in `tests/cluster/backup/test_restored_tokens.py`, and `test_lost_rotation_revokes_the_earlier_token_but_not_its_own`.
+
+**Open.** An independent test of that fix showed that a backup from after the recovery lists the precautionary replacement as a revocation. Its restoration excludes rows that are still pending, and names the reason.
+A snapshot would have to record both kinds, and merge them over its predecessors (`test_rows_of_a_token_that_a_recovery_replaced_survive_a_later_backup`).

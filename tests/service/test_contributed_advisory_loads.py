@@ -53,3 +53,20 @@ def test_plan_ignores_only_a_contributed_load_that_no_dispatch_carries(
             publish_forecast(client, grid, 1, b"element,p_mw\nbus.2,81.01\n")
     finally:
         client.delete_grid(grid)
+
+
+@pytest.mark.parametrize(("limits_pu", "is_ignored"), [((0.97, 1.05), False), ((1.05, 0.97), True)])
+def test_contributed_load_is_judged_at_the_bus_limits_of_its_own_interval(client, tmp_path, limits_pu, is_ignored):
+    """The line's rating carries 1.95 MW only above 1.003 pu."""
+    (tmp_path / "case.m").write_text(CASE)
+    (tmp_path / "f.dss").write_text(FEEDER.format(""))
+    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 2, "model": "f.dss"}])
+    grid = client.add_grid(tmp_path).grid.name
+    try:
+        rows = b"offset_minutes,feeder,element,p_mw\n0,f,load.a,1.1\n5,f,load.a,1.95\n"
+        client.contribute_rows(grid, rows, format_interval(0))
+        table = "offset_minutes,element,voltage_max_pu\n0,bus.2,{}\n5,bus.2,{}\n".format(*limits_pu)
+        result = publish_forecast(client, grid, 0, table.encode())
+        assert any("cannot carry" in each for each in result.summary.warnings) == is_ignored
+    finally:
+        client.delete_grid(grid)

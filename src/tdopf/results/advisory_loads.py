@@ -41,12 +41,15 @@ def find_uncarried_intervals(
     merged: FeederOverrides,
     own: FeederOverrides,
     settings: GridSettings,
-    voltage_limits: VoltageRange,
+    _binding_limits: VoltageRange,
     observe: Callable[[IterationReport], None],
+    *,
+    advisory_limits: Sequence[VoltageRange],
 ) -> list[int]:
     """Return the indices of the advisory intervals in which only the contributed load is beyond the feeder's limits.
 
     Any dispatch counts, with full batteries and without move limits. The search ends at the first load that is carried.
+    ``advisory_limits`` has the limits of the feeder's bus in each advisory interval.
     """
     whole, ders = build_whole_feeder(feeder), feeder.circuit.ders
     settings = replace(settings, max_tap_moves=_UNLIMITED_MOVES, max_capacitor_moves=_UNLIMITED_MOVES)
@@ -67,7 +70,7 @@ def find_uncarried_intervals(
     for index in np.argsort(loads_kva)[::-1].tolist():
         if loads_kva[index] > max(threshold_kva, sum_load(own.advisory[index])):
             pair = relax_state(merged.advisory[index]), relax_state(own.advisory[index])
-            if not fails_only_with_rows(feeder, *pair, settings, voltage_limits, observe):
+            if not fails_only_with_rows(feeder, *pair, settings, advisory_limits[index], observe):
                 break
             indices.append(index)
     return sorted(indices)

@@ -101,6 +101,23 @@ def test_pending_rows_outlast_the_replacement_of_their_token_by_a_recovery(tmp_p
             client.get_grid("main")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lists a precautionary replacement as revoked")
+def test_rows_of_a_token_that_a_recovery_replaced_survive_a_later_backup(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster") as cluster,
+        Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
+    ):
+        client.add_grid(write_grid(tmp_path / "grid", "main"))
+        with Client(cluster.urls, cluster.tokens.submit, timeout=60) as operator:
+            operator.contribute_rows("main", encode_rows(FEEDERS[0], 0.5), format_interval(0))
+        cluster.run(lambda context: apply_revocations(context, {}, ["submit"]))  # As a rebuild does.
+        run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
+        client.delete_grid("main")
+        run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        publish_forecast(client, "main", 0)
+        assert list_statuses(client, "main", "latest") == [(FEEDERS[0], "merged")]
+
+
 def test_replacement_of_a_token_is_reported_before_it_takes_effect(tmp_path, caplog):
     async def interrupt_replacement(context):
         transact = context.etcd.transact

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -25,6 +26,7 @@ from tdopf.model.errors import InputError
 from tdopf.model.forecast import FeederOverrides, Forecast, join_advisory_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from tdopf.model.transmission import find_bus_indices
+from tdopf.model.voltage_changes import remove_voltage_change_limits
 from tdopf.results.advisory_loads import find_uncarried_intervals, has_rising_load, restore_own_rows
 from tdopf.results.device_return import DeviceReturn, plan_device_return
 from tdopf.results.look_ahead.time_budget import TimeBudget
@@ -150,7 +152,14 @@ class ContributionChecks:
         table, load_counts = join_advisory_overrides(forecast), np.diff(self._model.index.sections)[:, LOAD_SECTION]
         indices = self._indices
         rising = (name for name in names if has_rising_load(table[indices[name]], load_counts[indices[name]]))
-        checks = dict.fromkeys(await asyncio.to_thread(list, rising), find_uncarried_intervals)
+        buses = [remove_voltage_change_limits(each.transmission.buses) for each in forecast.advisory]
+
+        def create_check(name: str) -> _Check[list[int]]:
+            bus = self._find_bus_index(name)
+            limits = [(float(each.voltage_min_pu[bus]), float(each.voltage_max_pu[bus])) for each in buses]
+            return partial(find_uncarried_intervals, advisory_limits=limits)
+
+        checks = {name: create_check(name) for name in await asyncio.to_thread(list, rising)}
         outcomes = await self._run_checks(checks, self._get_preparation_seconds())
         if not (uncarried := {name: intervals for name, intervals in outcomes.items() if intervals}):
             return forecast
