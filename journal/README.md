@@ -37,6 +37,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [raw-stored-states](bugs/raw-stored-states.md),
 [ready-replica-lacks-restored-blobs](bugs/ready-replica-lacks-restored-blobs.md),
 [reboot-beside-a-dead-host](bugs/reboot-beside-a-dead-host.md),
+[rebuild-excludes-restored-contribution](bugs/rebuild-excludes-restored-contribution.md),
 [replay-does-not-converge](bugs/replay-does-not-converge.md),
 [solvable-outage-reported-as-collapse](bugs/solvable-outage-reported-as-collapse.md),
 [unbalanced-island-fails-grid](bugs/unbalanced-island-fails-grid.md),
@@ -374,6 +375,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A long secured plan confuses the pairs of an outage and a monitor](bugs/long-plan-confuses-outage-pairs.md)
 - [A diverged feeder ended its worker](bugs/diverged-feeder-ended-its-worker.md)
 - [After a forecast that was cut short, every later one missed its deadline](bugs/direct-solve-after-cut-short-case.md)
+- [A contributed advisory load was judged at the binding interval's bus limits](bugs/advisory-load-judged-at-binding-limits.md)
 
 ## Bugs found in 7f6e97a7
 
