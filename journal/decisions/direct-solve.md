@@ -52,6 +52,12 @@ The evidence is that the last solve reached a solution in a third of this case's
 The last forecast's duration alone [was no evidence](../bugs/harmless-row-costs-slow-interval.md) after a load step, hence the test of the loads. A solve that is slow but keeps halving its barrier is not stopped,
 because its cause, such as a lost site, would slow the required solve as much. N-1 corrections are [the exception](../bugs/direct-solve-after-cut-short-case.md), since that solve has none.
 
+At full size and with seed 20001, the three warm forecasts from 16:50 took 9.0-10.3 s at 33dd783e, against 14.2-17.5 s before, at costs within 0.05%. The required solve had been 4.6-5.0 s of those.
+
+A large network whose last whole solve took over a third of the time still has both. Its required solve took 18 s on both hard networks, and once 59 s, because it had missed the
+first quarter and so went on to its N-1 passes. It now stops if the last whole solve would fit into the rest. A larger limit than a third was not adopted: a direct solve that yields after 55 s would leave that required solve
+little margin, and a missed interval weighs more than a slow one.
+
 ## Suspicious terms
 
 A result that sheds load while terms withhold power is compared with one without them. The required solve had served as a first comparison, and a third solve followed unless it shed as much.
@@ -68,6 +74,13 @@ Such a battery now counts only up to its own feeder's shed load.
 
 **The evening peak still has two solves,** and they stand in the way of the p99. Counting only a battery's unused power lowers the estimate fourfold, but removed no suspicion there.
 Carrying the verdict to the next forecast was not built: it would drop or keep terms untested, and each renewal would still be among the slowest forecasts.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `closed_loops`, seeds 2000-2499, before and at bc792c21 | In both, 2 fail or shed, 1 loses an interval and 18 of 280 cost more. Afterwards one plan of seed 2150 did not converge; its cause was not traced |
+| `history_campaign --secure 200 --seed 20011 --part 0` | No violation in six faults |
 
 ## The cost
 

@@ -121,6 +121,26 @@ def test_progressing_direct_solve_yields_only_while_it_corrects_n1_rows(stage, s
     assert stop_range[0] < seconds < stop_range[1] if stop_range else seconds is None
 
 
+def test_late_required_solve_leaves_its_n1_rows_to_a_whole_solve_that_fits(grids, monkeypatch):
+    monkeypatch.setattr(solves, "DEFAULT_OPTIONS", LARGE_NETWORK_OPTIONS)
+
+    def count_required_iterations(previous_seconds):
+        """Its first iteration takes 30% of the time."""
+
+        def delay_start(solve_count, _):
+            counts.append(solve_count)
+            spend_time(300 * (len(counts) == 1))
+
+        counts, solver.plan_state = [], replace(solver.plan_state, first_solution_seconds=previous_seconds)
+        assert_is_whole_result(solver, solve_next_forecast(solver, 0.9, intercept_iteration=delay_start), 0.9)
+        return counts.count(1)
+
+    with LocalSolver(grids[1], 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        solver.solve_forecast(create_forecast(solver, 0.7, ADVISORY_SCALES))
+        solver.initial_state = None
+        assert count_required_iterations(400) < count_required_iterations(600)
+
+
 def test_failed_run_of_a_direct_solve_is_followed_by_the_required_solve(solver):
     def fail_first_run(solve_count, report):
         counts.append(solve_count)

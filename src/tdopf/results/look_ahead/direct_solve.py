@@ -62,5 +62,5 @@ class DirectSolveMonitor:
     def _is_required_solve_due(self, time: float) -> bool:
         budget, (smallest, largest) = self._budget, _SECURED_RESERVE_RANGE
         reserve_seconds = max(_RESERVE_FACTOR * self._unscreened_seconds, smallest * budget.seconds)
-        earliest_time = budget.cutoff_time - min(reserve_seconds, largest * budget.seconds)
+        earliest_time = min(budget.cutoff_time - min(reserve_seconds, largest * budget.seconds), self._stall_times[0])
         return earliest_time <= time <= budget.start_time + budget.seconds - self._unscreened_seconds

@@ -29,7 +29,7 @@ class PlanState:
 
     exact_feeders: ExactFeeders | None = None
     warm_start: bytes | None = None
-    # These two only decide whether the next case has a direct solve.
+    # These two only order the next case's work.
     first_solution_seconds: float = inf  # Of its last whole solve, if that had a solution and a deadline.
     load_mw: FloatArray | None = None  # Of each bus, and then of each feeder.
 

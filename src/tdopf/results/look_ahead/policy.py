@@ -222,6 +222,7 @@ class _CaseWork(Generic[Result_co]):
         await self._solves.solve_required(
             has_plan=has_plan,
             is_calibration=is_calibration,
+            previous_seconds=self._previous.first_solution_seconds,
             start_plan=partial(self._start_plan, is_within_solve=True) if starts_plan else None,
             observe_progress=observe_progress,
         )

@@ -62,12 +62,14 @@ class CaseSolves(Generic[Result_co]):
         *,
         has_plan: bool,
         is_calibration: bool = False,
+        previous_seconds: float = inf,
         start_plan: Callable[[], Awaitable[bool]] | None = None,
         observe_progress: ProgressObserver | None = None,
     ) -> None:
         """Stop at the first solution if another solve follows and there is spare time; otherwise solve to the end.
 
         If it continues, it calls ``start_plan``, which may reduce the feeders, and returns False if that has failed.
+        ``previous_seconds`` is ``PlanState.first_solution_seconds``.
         """
         case, budget, solve_index = self._case, self._budget, next(self._solve_indices)
         start_seconds = budget.get_elapsed_seconds()
@@ -75,7 +77,9 @@ class CaseSolves(Generic[Result_co]):
         def has_time_to_stop(point: SolvePoint[Result_co]) -> bool:
             """A large network has no time to find its N-1 rows twice, so its solve with the plan finds them."""
             if has_plan and len(case.forecast.transmission.buses.number) > DEFAULT_OPTIONS.security.exact_bus_limit:
-                return budget.permits_stopped_calibration() if is_calibration else budget.has_spare_time()
+                if is_calibration:
+                    return budget.permits_stopped_calibration()
+                return budget.permits_whole_solve(previous_seconds)
             return budget.has_spare_time() and (
                 not point.has_deferred_screening or budget.permits_unsecured_incumbent()
             )

@@ -13,6 +13,7 @@ _UNSECURED_FRACTION = 0.1  # A whole solve that must find its N-1 limits can tak
 _SPARE_FRACTION = 0.25
 _HEAD_START_FRACTION = 0.1
 _CALIBRATION_FRACTION = 0.5
+_SOLVE_MARGIN = 1.25  # Times the preceding case's whole solve.
 _DIRECT_SOLVE_FRACTION = 1 / 3  # A direct solve needs a preceding one that has taken at most this.
 _PLAN_FRACTION = 0.4  # Of the time that is left when a plan begins.
 _COMMIT_FRACTION = 0.05
@@ -90,6 +91,11 @@ class TimeBudget:
         """Return whether a calibration may leave its N-1 passes to the solve that continues from it with the plan."""
         end_time = self.start_time + _CALIBRATION_FRACTION * self.seconds
         return self.get_seconds_until(end_time) > 0 and not self.preemption.is_set()
+
+    def permits_whole_solve(self, previous_seconds: float) -> bool:
+        """Return whether there is spare time, or the time in which the preceding case's whole solve had a solution."""
+        has_time = self.get_seconds_until(self.cutoff_time) > _SOLVE_MARGIN * previous_seconds
+        return self.has_spare_time() or (has_time and not self.preemption.is_set())
 
     def compute_idle_end_time(self) -> float:
         """Return until when the workers stay idle for a plan that begins now."""
