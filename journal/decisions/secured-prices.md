@@ -44,3 +44,21 @@ The feeders keep that run's state for their own prices.
 The remaining error is that of the rows, and on large networks it is not within 2%. A result that its deadline cuts short keeps the term.
 
 **Not adopted.** A proximal term in every last descent of a large run had removed unpriced overloads in one trial, and was not measured again. It would need this run in most warm intervals too, and [the causes](../bugs/stale-row-excuses-overloads.md) are now fixed otherwise.
+
+## The end of the pricing run
+
+It had ended at three times the final barrier, because a larger one makes the test of uniqueness call prices null: 20-400 reactive prices of `case19402_goc` at 10⁻⁶.
+On `case13659_pegase` it then took 30-60 iterations, and failed in three of six morning forecasts, which left prices with median errors of 5-160%, relative to at least 1 $/MWh.
+
+**Decision.** The damped optimum decides which prices are unique. The run ends when a whole step at a barrier of 3·10⁻⁵ times the cost weight has changed nine tenths of the prices by under 3%. From its 21st iteration on, those tolerances grow by a fifth each time.
+
+| Against the same run at the former tolerances, or after 58 iterations | Iterations | Median; 90th percentile of the buses' errors | Without the run |
+|---|---|---|---|
+| `case13659_pegase`, six evening forecasts | 23-42 instead of 36-58 | 0.3-2.5%; 1.5-19% | 21-161%; 48-670% |
+| Four morning forecasts | 23-41 instead of 58 | 0.3-1.1%; 1.0-3.3% | 5-6%; 11-34% |
+| `case19402_goc`, cold | 18 instead of 22 | 0.0%; 0.1% | 5%; 19% |
+
+Two runs at the former tolerances that differ only in their first barrier or step rules end 0.1-2.0% and 1-11% apart on `case13659_pegase`. These figures precede [the rule for blocked steps](hard-network-iterations.md), with which the run takes 10-27 iterations there.
+
+A weak proximal term in that run, a hundredth of the usual one, saved no iterations and moved the prices by 2-5%. A term on only the tenth of the generators nearest to the exact rows' terms did not shorten it either, and needed more corrections.
+**The prices' own error, which is that of the rows, was not measured again.**

@@ -22,11 +22,12 @@ OPTIONS = SolverOptions(security=SecurityOptions(exact_bus_limit=0, relative_gap
 class RecordingScreening(NetworkScreening):
     def __init__(self, network, policy):
         super().__init__(network, policy)
-        self.kinds = []
+        self.kinds, self.barriers, self.reports = [], [], []
 
     def screen_outages(self, point, query, *, may_be_final):
         if len(query.outages):
             self.kinds.append("complete" if len(query.outages) == len(self.outages) else "partial")
+            self.barriers.append(self.reports[-1].barrier)
         return super().screen_outages(point, query, may_be_final=may_be_final)
 
 
@@ -38,19 +39,21 @@ def case():
 
 def solve_recorded(network, policy, warm_start=None, options=OPTIONS):
     task = RecordingScreening(network, policy)
-    result = solve_two_stage(network, (), (), SerialPool(()), warm_start=warm_start, security=task, options=options)
+    arguments = {"warm_start": warm_start, "options": options, "observe_iteration": task.reports.append}
+    result = solve_two_stage(network, (), (), SerialPool(()), security=task, **arguments)
     assert evaluate_security(network, policy, result.solution).unpriced_excess < OVERLOAD_THRESHOLD
     return result, task
 
 
 def test_warm_run_is_screened_early_only_after_a_solve_whose_first_rows_were_wrong(case):
-    kinds, warm_start = [], None
-    for _ in range(3):
-        result, task = solve_recorded(*case, warm_start)
-        warm_start, kinds = result.warm_start, [*kinds, task.kinds]
-    assert kinds[0][0] == "complete"
-    assert kinds[1][:2] == ["partial", "partial"] and kinds[1].count("complete") == 1
-    assert kinds[2] == ["partial", "complete"]
+    result, task = solve_recorded(*case)
+    assert task.kinds[0] == "complete"
+    first_barriers = []
+    for _ in range(2):
+        result, task = solve_recorded(*case, result.warm_start)
+        assert task.kinds[0] == "partial" and task.kinds.count("complete") == 1
+        first_barriers.append(task.barriers[0])
+    assert first_barriers[0] > RefreshOptions().late_barrier >= first_barriers[1]
 
 
 def test_warm_run_corrects_its_rows_without_a_further_complete_screening(case):
@@ -84,6 +87,17 @@ def test_inaccurate_pricing_run_damps_a_limited_count_of_later_solves(case):
         states.append((detach_state(result).damped_solve_count, detach_state(result).rows.is_exact.any()))
         result = solve_recorded(*case, result.warm_start, create_options(1.0))[0]
     assert states == [(2, True), (1, True), (0, False)]
+
+
+def test_warm_start_keeps_outages_that_have_left_their_limits(case):
+    network, policy = case
+    first, task = solve_recorded(scale_loads(network, 0.9), policy)
+    smaller = scale_loads(network, 0.8)
+    results = first, solve_recorded(smaller, policy)[0], solve_recorded(smaller, policy, first.warm_start)[0]
+    earlier, cold, warm = (
+        set(detach_rows(each.warm_start, MasterProblem(network), task)[1].near_outages) for each in results
+    )
+    assert earlier - cold and earlier <= warm
 
 
 def test_screened_point_of_an_unbalanced_iterate_has_the_loads_that_its_voltages_serve(case):

@@ -359,8 +359,7 @@ class SecurityPasses:
         pairs = select_row_pairs(screening.pairs, terminal_count, options)
         is_exact = self._choose_exact_pairs(iterate, pairs) & (not descent or descent.has_exact_rows(options))
         rows = fit_rows(iterate.point, screening.point, pairs, is_exact, options, self._task)
-        # Earlier in a run, the rows' prices do not show which excesses will be priced.
-        if damping and (screening is self.last_screening or iterate.barrier <= options.refresh.late_barrier):
+        if self._lowers_limits(iterate, damping):
             rows = replace(rows, limit=rows.limit - compute_backoff(pairs, options))
         elif descent and descent.curvature:
             damping = Damping(np.tile([1.0, 1.0, 0.0], len(descent.center) // 3) * descent.curvature, descent.center)
@@ -375,6 +374,10 @@ class SecurityPasses:
         security = SecurityModel(self._task.policy, rows, self._reserve.is_needed, damping, screening.restoration.rows)
         barrier = np.clip(self._choose_barrier(iterate, screening), smallest_barrier, options.largest_barrier)
         continue_with_rows(iterate, security, float(barrier))
+
+    def _lowers_limits(self, iterate: CoupledIterate, damping: Damping | None) -> bool:
+        """Return whether a correction lowers the limit of each row by its unpriced excess."""
+        return bool(damping)
 
     def _choose_barrier(self, iterate: CoupledIterate, screening: ScreenedIterate) -> float:
         error = screening.assessment.largest_error_pu

@@ -4,6 +4,8 @@ Such a *partial* screening costs about as much as an iteration, and a complete o
 See journal/decisions/partial-screenings.md.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
@@ -22,8 +24,13 @@ from tdopf.solver.master.security_pairs import BINDING_SHARE, Pairs, select_row_
 from tdopf.solver.master.security_screening import COMPLETE_SCOPE, ScreenedIterate, ScreeningScope, screen_iterate
 from tdopf.solver.master.security_search import Descent
 from tdopf.solver.master.security_warm_start import CarriedRows
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.outage_rows import OutageRows
+from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.secondary_costs import Damping
+
+_CARRIED_OUTAGE_RATIO = 2  # Of the outages in a warm start to those that the last screening found near a limit.
 
 
 class LargeNetworkPasses(SecurityPasses):
@@ -36,6 +43,13 @@ class LargeNetworkPasses(SecurityPasses):
         """Carried rows are kept, because there may be no time to find them again. Their screenings are partial."""
         self._defers_screening &= not (len(self._carried.rows) or self._carried.is_trusted)
         return super().begin_plain_solve()
+
+    def adapt_options(self, problem: MasterProblem, warm: MasterIterate | None) -> SolverOptions:
+        """A proximal term keeps the shed loads near their start, so a lasting shortage needs no larger barrier."""
+        options = super().adapt_options(problem, warm)
+        if problem.shortage and self._carried.damped_solve_count:
+            return replace(options, shortage_barrier=options.warm_barrier)
+        return options
 
     def begin_run(self) -> None:
         super().begin_run()
@@ -150,6 +164,10 @@ class LargeNetworkPasses(SecurityPasses):
         curvature = weight * np.array([self._options.active_damping_ratio, 1.0, 0.0])
         return Damping(np.tile(curvature, len(generation)), generation.flatten())
 
+    def _lowers_limits(self, iterate: CoupledIterate, damping: Damping | None) -> bool:
+        """At a larger barrier, the rows' prices do not show which excesses will be priced."""
+        return iterate.barrier <= self._options.refresh.late_barrier and not self._has_rough_rows
+
     def _choose_barrier(self, iterate: CoupledIterate, screening: ScreenedIterate) -> float:
         """Return the barrier whose own gap is that of the rows, or more if that is a large part of the cost."""
         options = self._options.refresh
@@ -175,7 +193,7 @@ class LargeNetworkPasses(SecurityPasses):
         self._final_rows = self._fit_final_rows(iterate, self.last_screening)
 
     def _weigh_errors(self, pairs: Pairs) -> FloatArray:
-        if not self._damped_solve_count:
+        if not self._damping_weight:
             return super()._weigh_errors(pairs)
         return pairs.error * np.where(pairs.price_share >= BINDING_SHARE, self._options.refresh.damped_error_weight, 1)
 
@@ -190,7 +208,11 @@ class LargeNetworkPasses(SecurityPasses):
         return add_cuts(model, rows, security.rows, screening.state, pairs, options)
 
     def _describe_carried_rows(self) -> CarriedRows:
-        near_outages = _list_near_outages(self.last_screening) if self.last_screening else self._near_outages
+        """An outage at a reactive limit can jump back to a limit that it has left, so earlier ones are kept too."""
+        latest = _list_near_outages(self.last_screening) if self.last_screening else self._near_outages
+        outages = np.concatenate([latest, np.setdiff1d(self._near_outages, self._carried.near_outages)])
+        outages = np.append(outages, self._carried.near_outages)
+        near_outages = outages[np.sort(np.unique(outages, return_index=True)[1])][: _CARRIED_OUTAGE_RATIO * len(latest)]
         carried = super()._describe_carried_rows()
         return carried._replace(near_outages=near_outages, damped_solve_count=max(self._damped_solve_count - 1, 0))
 

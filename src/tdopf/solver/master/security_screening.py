@@ -58,7 +58,7 @@ class ScreeningScope(NamedTuple):
     outages: IntegerArray | None = None  # None selects all. Otherwise abandoned outages count as unsolved.
     measures_margins: bool = True  # Otherwise the margins' rows change only if a screened outage is unsolved.
     absorbs_imbalances: bool = False  # Each bus's load changes by its imbalance, so that the iterate is a power flow.
-    candidate_ratio: int = 1  # Multiplies the count of each element's listed pairs.
+    candidate_ratio: int = 1  # Multiplies the count of each element's listed pairs, and a listed flow's distance.
 
 
 COMPLETE_SCOPE = ScreeningScope()
@@ -83,7 +83,7 @@ def screen_iterate(
         task.outages,
         listed_overload=np.inf,
         listed_voltage_excess_pu=np.inf,
-        candidate_overload=-options.candidate_flow_distance,
+        candidate_overload=-scope.candidate_ratio * options.candidate_flow_distance,
         candidate_voltage_excess_pu=-options.candidate_voltage_distance_pu,
         candidate_count=scope.candidate_ratio * options.new_row_count,
         watched_terminals=np.unique(terminal_pairs, axis=0),

@@ -52,7 +52,7 @@ class CarriedRows(NamedTuple):
     is_trusted: bool = False  # The rows that their solve began with were accurate at its first screening.
     restoration: Restoration = Restoration()
     restoration_age: int = 0  # The count of solves that have carried it.
-    near_outages: IntegerArray = NO_ROWS.outage  # Those of a large network's partial screenings.
+    near_outages: IntegerArray = NO_ROWS.outage  # Of a large network's partial screenings. The latest come first.
     damped_solve_count: int = 0  # This many of its solves begin with a proximal term, counting the one that gets this.
 
 
@@ -100,7 +100,7 @@ def _detach_refresh_state(
     warm_start, carried = detach_rows(rest.tobytes(), problem, task)
     if not (task and warm_start and is_warm_start_of(problem, warm_start)):
         return warm_start, carried
-    near_outages = np.intersect1d(outages.astype(np.int64), task.outages)
+    near_outages = outages[np.isin(outages, task.outages)].astype(np.int64)
     return warm_start, carried._replace(near_outages=near_outages, damped_solve_count=int(stored[2]))
 
 
