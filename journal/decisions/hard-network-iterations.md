@@ -38,6 +38,20 @@ On 18 PGLib networks of 1,000-3,100 buses without feeders, under five kinds of o
 
 Raising violated rows too lowered the means of two seeds from 21.9 and 17.9 to 21.4 and 17.2.
 
+## Failed warm runs
+
+A secured warm run could fail, and the diagnosis, a cold run and its screenings then took over 130 further iterations. In the traced case, one full step took an omitted limit of a small branch
+to 4.6 times its rating. The linearized limits were then infeasible: the lengths fell below 0.01, and the duals grew until they looked like a sign of infeasibility.
+
+From 500 buses, the master now halves a step, before any round, until no omitted limit exceeds twice its rating. From the same iterate, that forecast took 91 iterations instead of 183, and cost 1% more in another minimum.
+The rule changed three of seven other forecasts, which took 186 iterations instead of 204. A limit of three times the rating changed none.
+
+## The run without shedding
+
+`case19402_goc` sheds 1.6 MW at buses that are not short, because serving it costs more in N-1 penalties. Every forecast therefore made a rejected run `without_shedding`, of 25-30 iterations with 2,400 feeders.
+It now ends by [the rule of the comparison with holding](searches-at-night.md), once its devices are fixed. In one trace, that rule held at iteration 11 of 30.
+The run is still needed: [at night](searches-at-night.md) it found a result without shedding in four of four intervals.
+
 ## What did not work
 
 | Attempt | Outcome |
@@ -52,3 +66,16 @@ Raising violated rows too lowered the means of two seeds from 21.9 and 17.9 to 2
 | Holding the barrier by `Δs·Δz` also with priced limits | Within the noise |
 | No late proximal term | Warm: 95-130 |
 | Controlling that term by the balances alone | PGLib: 21.9 and 17.6, against 21.4 and 17.2 |
+| Convexifying the generators' P and Q instead of the branches below `μ` = 10⁻⁶, and scaling the buses' own weight by the price | Pegase warm: 35-38 against 38-54. PGLib: 18.5 with a maximum of 252, against 17.4 and 71 |
+| A barrier floor without the slacks' residuals | Pegase: warm 31, but cold up to 175 |
+| A secured warm start at 10⁻³ instead of the shortage's 0.1; rounding at a barrier that follows the cost weight | 77 and 67 against 66, for four forecasts each |
+| Widening the slacks of a run whose steps have no length | It needed 3-11 such restorations, and 107-151 iterations |
+
+## What stands in the way
+
+The aims were 60 iterations cold and 25 warm. Plain runs on `case10192_epigrids` and `case19402_goc` meet them. On `case13659_pegase`, warm runs take about 35, and cold ones 45-70, with a tail of up to 160 around noon.
+
+That tail is a descent through the negative-price pockets at `μ` ≈ 10⁻⁶: each full step gains about 8 of 3,074,000 $/h and changes some price by half of the median, and 80 of them gain 0.03%.
+The stationarity tolerance admits no earlier end. One multiple of the Laplacian serves all pockets, so a weakly concave one is left slowly. A correction per pivot was not built.
+
+With 2,400 feeders, a warm start that has shed load also spends about 12 iterations before it restarts with its supply voltages.

@@ -55,7 +55,7 @@ cold by itself.
    of a bus tie. If at `μ ≤ 3·10⁻⁴` a full step would leave over 70% of the primal residual and over 10⁻⁷, up to ten conjugate gradient iterations remove that error.
 5. **Length.** `α` is the largest value up to 1 at which no slack falls by more than 1.99 times itself, so a step may cross a
    limit. Each pair whose product ends below half of `(1 − α)·s·z + αμ` is moved back to that half. A few blocking limits
-   thus do not shorten the step of millions of other variables.
+   thus do not shorten the step of millions of other variables. From 500 buses, `α` is halved up to four times while an omitted limit would be exceeded twofold.
 6. **Round.** Each feeder receives its boundary values, the barrier and `α`. It extrapolates with the factors that it holds,
    puts each DER that has crossed a limit back on it, takes up to five Newton steps on its level, and replies. It stops earlier
    when its balance, stationarity and limit residuals are within `3μ`, `200μ` and `200μ`, and its next step would lower no slack or
@@ -223,7 +223,7 @@ These follow a converged run, in this order, and only if its replies or prices c
 | Stage | What it tries |
 |---|---|
 | `second_start` | A cold run of at most 80 iterations from the mirrored dispatch, after a first run with newly negative prices |
-| `without_shedding` | At most 80 iterations from a result that sheds load where no bus is short, at a cost weight of at most 0.01 |
+| `without_shedding` | At most 80 iterations from a result that sheds load where no bus is short, at a cost weight of at most 0.01. It ends once it cannot become cheaper |
 | `excesses_bounded` | Bounds on the unavoidable excesses that an expensive redispatch has deepened |
 | `devices_compared` | Holding all devices |
 | `band_compared`, `loads_confined` | The sides of a load's jump, where the feeders have not chosen them within the run |

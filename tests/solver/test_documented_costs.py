@@ -73,7 +73,7 @@ def test_no_device_moves_after_the_second_submission_of_a_forecast(tmp_path):
 def test_comparison_with_holding_ends_early_with_the_same_result(tmp_path, monkeypatch):
     grid = create_device_grid(tmp_path, 0)
     abandoned = solve_grid(grid, None, process_count=1)
-    monkeypatch.setattr(holding, "_cannot_reach_cost", lambda *_, **__: False)
+    monkeypatch.setattr(holding, "cannot_reach_cost", lambda *_, **__: False)
     completed = solve_grid(grid, None, process_count=1)
     assert abandoned["devices.parquet"] == completed["devices.parquet"]
     assert compute_total_cost(abandoned) == pytest.approx(compute_total_cost(completed), rel=1e-10)

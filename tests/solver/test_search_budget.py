@@ -78,3 +78,14 @@ def test_result_warns_if_the_budget_interrupts_the_run_without_shedding(tmp_path
     assert stage.startswith("without_shedding") and not any("search budget" in warning for warning in warnings)
     stage, _, warnings = solve_with_budget(iteration_count - 1)
     assert stage.startswith("without_shedding") and any("search budget" in warning for warning in warnings)
+
+
+def test_dearer_run_without_shedding_ends_early_with_the_same_result(tmp_path, monkeypatch):
+    create_stressed_case(1044).write_grid(tmp_path, is_short=False, emergency_limits=EMERGENCY_LIMITS, shortage={})
+    grid = read_grid_directory(tmp_path, process_count=1)
+    abandoned = json.loads(solve_grid(grid, None, process_count=1)["summary.json"])
+    monkeypatch.setattr("tdopf.solver.master.run.cannot_reach_cost", lambda *_: False)
+    completed = json.loads(solve_grid(grid, None, process_count=1)["summary.json"])
+    assert abandoned["solve_path"][-1].startswith("without_shedding:rejected")
+    assert abandoned["objective"] == completed["objective"]
+    assert abandoned["master_iterations"] < completed["master_iterations"]

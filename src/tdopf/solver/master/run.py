@@ -12,7 +12,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.interface import ConvergenceError, Operation
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
-from tdopf.solver.master.holding import compute_total_cost
+from tdopf.solver.master.holding import cannot_reach_cost, compute_total_cost
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.path import Outcome
@@ -112,7 +112,10 @@ def compare_without_shedding(iterate: CoupledIterate, run: Run) -> None:
             iterate
         )
 
-    _compare_supply_voltages(iterate, run, "without_shedding", supply_voltages, start_run, is_better)
+    def is_abandoned(first: CoupledIterate, running: CoupledIterate) -> bool:
+        return not running.has_relaxed_devices() and cannot_reach_cost(CoupledIterate.compute_objective, first, running)
+
+    _compare_supply_voltages(iterate, run, "without_shedding", supply_voltages, start_run, is_better, is_abandoned)
 
 
 def compare_with_bounds(iterate: CoupledIterate, run: Run) -> None:
@@ -142,6 +145,7 @@ def _compare_supply_voltages(
     supply_voltages: FloatArray,
     start_run: Callable[[], None],
     is_accepted: Callable[[CoupledIterate], bool],
+    is_abandoned: Callable[[CoupledIterate, CoupledIterate], bool] | None = None,
 ) -> None:
     """Make a run with ``supply_voltages``, and return to the first solution unless ``is_accepted`` of that."""
     if not has_search_budget(iterate, run.options.stall_limit):
@@ -150,8 +154,8 @@ def _compare_supply_voltages(
     options = replace(run.options, iteration_limit=run.options.search_iteration_limit)
     with suppress(ConvergenceError):
         start_run()
-        follow_within_budget(iterate, options, run.observe, InfeasibilityMonitor(options), run.revise)
-        if is_accepted(first):
+        monitor, is_dearer = InfeasibilityMonitor(options), partial(is_abandoned, first) if is_abandoned else None
+        if follow_within_budget(iterate, options, run.observe, monitor, run.revise, is_dearer) and is_accepted(first):
             iterate.path.record_stage(stage, Outcome.CONVERGED)
             return
     iterate.restore_solution(first)

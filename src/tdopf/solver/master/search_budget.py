@@ -30,12 +30,13 @@ def follow_within_budget(
     observe: Observer | None,
     monitor: InfeasibilityMonitor | None = None,
     revise: Callable[[CoupledIterate], bool] | None = None,
+    is_abandoned: Callable[[CoupledIterate], bool] | None = None,
 ) -> bool:
     """Like ``follow_central_path``, but the run fails when the budget is spent, which marks the result."""
 
     def is_interrupted(iterate: CoupledIterate) -> bool:
         if not has_search_budget(iterate):
             raise ConvergenceError(f"the search budget is spent after {iterate.iteration_count} iterations")
-        return False
+        return bool(is_abandoned and is_abandoned(iterate))
 
     return follow_central_path(iterate, options, observe, monitor, is_interrupted, revise)
