@@ -376,6 +376,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A diverged feeder ended its worker](bugs/diverged-feeder-ended-its-worker.md)
 - [After a forecast that was cut short, every later one missed its deadline](bugs/direct-solve-after-cut-short-case.md)
 - [A contributed advisory load was judged at the binding interval's bus limits](bugs/advisory-load-judged-at-binding-limits.md)
+- [A plan's steps vanish beside a battery whose duties need all its energy](bugs/plan-steps-vanish-at-battery-duty.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -25,6 +25,6 @@ Of the 123 loops, 6 then failed earlier than with b9ffad89 instead of 2, and 11 
 
 **Near the limit.** Of 24 loops with 0 to 0.05 MW to spare, b9ffad89 loses the drop in 20. It was lost in 9 without the remaining margin, and is lost in 2, both with 0.003 MW.
 
-**Open.** The rule does not cover batteries. Seed 2418 of the closed loops still sheds load and then loses an interval. It was not traced, and is an expected failure.
+**Open.** The rule does not cover batteries. Seeds 1487 and 2418 of the closed loops shed load, and whether they then lose an interval [depends on rounding errors](plan-steps-vanish-at-battery-duty.md). So 2418 is no longer a test. It was not traced, and is an expected failure.
 
 **Tests.** `test_plan_does_not_prepare_for_a_peak_from_which_no_dispatch_returns` and `test_plan_without_a_shortage_policy_gives_up_no_earlier_interval_for_a_surplus` in `tests/local/test_followed_plans.py`.

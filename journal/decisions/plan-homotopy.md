@@ -72,15 +72,45 @@ The first pass of a cold plan has no such term: with it, the plan cost 1.5-4% mo
 A weight in proportion to the last rows' error cost nothing on those two networks. But after one accurate plan it vanished, and the next plan of `case13659_pegase` cost 29.7.
 A weight that decays slowly would need a further field in the stored warm start.
 
+## The cold plan
+
+The first run of a cold plan only finds the point of its first screening, so it ends at a barrier of 0.003 and an imbalance of 0.1 pu. Its two passes follow at once,
+before the plan's searches and restrictions. Their screenings are complete in one interval of each topology, instead of two.
+
+| | `case10192_epigrids` | `case19402_goc` | `case13659_pegase` | With 2,400 feeders |
+|---|---|---|---|---|
+| Iterations of the three runs at b46a3660, with a fourth on the hard networks | 19 + 23 + 15 | 20 + 24 + 17 + 15 | 42 + 47 + 22 + 18 | 35 + 77 + 19 + 30 |
+| With the homotopy | 19 + 19 + 13 | 20 + 23 + 16 | 42 + 30 + 25 | 35 + 24 + 23 |
+| And the coarse run, whose true cost is equal or lower | 11 + 14 + 13 | 12 + 20 + 17 | 19 + 27 + 22 | 21 + 25 + 23 |
+| One complete interval, with every outage: true cost | +0.03% | +0.1% | | +0.3% |
+
+The first pass may shed load from its start. One that found this out only at its end took 50 iterations.
+An `inertia_margin` of 4 in the coarse run changed those counts little, and made a run of `case2000_goc` with four hours fail.
+A cold plan of a hard network thus screens every outage twice before its publication, instead of eight times.
+
 ## False searches
 
 At the evening peak of `case10192_epigrids`, 5 of 21 plans searched for a distant minimum, with 73-191 iterations of one interval. Congestion had caused prices of Q of both signs,
 and the negative one was 7-13% larger. At a real surplus on `case2000_goc` it was five times larger. With a rising load it must now be twice as large, which removes four of the five.
 A search also ends once the load's trend has lowered the surplus, which takes the fifth from 73 iterations to 31.
 
+## Unseen seeds
+
+Closed loops of `real_day --secure --local`, with the earlier runs of the plan and with these, on otherwise equal code.
+
+| Workload | Before | After |
+|---|---|---|
+| `--case rts_gmlc --feeders 20 --seed 20011 --look-ahead 240 --hours 14-22`: plans; $/h with penalties | 96 of 96; 318,300 | 96 of 96; 318,400 |
+| Its warm runs' iterations: total, median, maximum | 1,363, 13, 106 | 996, 10, 21 |
+| `--case case2000_goc --feeders 40 --seed 20012`, from 21:00, whose penalties are 17 times its cost: the first six warm runs | 42, 34, 41, 64, 28, 33 | 21, 20, 44, 15, 20, 18 |
+
+Both workloads still search in a third of their plans, with up to 185 iterations of one interval, because their priced overloads cause negative prices of Q at a falling load.
+No crossing of a large secured plan at night was run.
+
 ## What stands in the way
 
 - A third of a warm plan's 5 CPU seconds with 2,400 feeders is serial: 0.55 s for its start and the ordering of its matrix, and 60 ms per iteration in many short NumPy calls.
-- A cold run still searches for the least inertia correction, with 4-15 factorizations per iteration on `case13659_pegase`. The homotopy from a cold point took 12, 14 and 30 iterations
+  No call has more than a seventh of that. Four threads took 2.5 s. Ordering the islands on threads saved 0.09 s, and was not kept.
+- A cold run still searches for the least inertia correction, with four or more factorizations per iteration on `case13659_pegase`. To the full accuracy, the homotopy from a cold point took 12, 14 and 30 iterations
   instead of 19, 20 and 42 with 200 feeders, but over 60 instead of 35 with 2,400, where the excesses of voltage windows shorten its steps. A proximal term on the voltages did not help.
 - With 1,000 interfaces of ten random branches, a plan takes 1 GB and its usual time. An elastic plan cannot omit the distant ones: it takes 1.4 GB, and 7-19 s per iteration on one core.

@@ -7,7 +7,7 @@ from testbed.closed_loop.scenarios import create_scenario
 from tests.support.known_failures import mark_known_failure
 
 
-@pytest.mark.parametrize("seed", [*range(12), 97, 175, 376, 1437, 1487])
+@pytest.mark.parametrize("seed", [*range(12), 97, 175, 376, 1437, 1487, 2150])
 def test_look_ahead_meets_its_targets(tmp_path, seed):
     comparison = compare_loops(create_scenario(seed, tmp_path))
     assert comparison.list_misses() == []
@@ -15,7 +15,7 @@ def test_look_ahead_meets_its_targets(tmp_path, seed):
 
 
 @mark_known_failure("a plan can count on a way around a surplus that no binding interval takes", AssertionError)
-@pytest.mark.parametrize("seed", [1337, 2418])
+@pytest.mark.parametrize("seed", [1337])
 def test_no_interval_is_lost_to_a_surplus(tmp_path, seed):
     assert compare_loops(create_scenario(seed, tmp_path)).list_misses() == []
 

@@ -9,13 +9,14 @@ from tdopf.model.security import SecurityPolicy
 from tdopf.model.transmission import CostCurves
 from tdopf.solver.interface import SolveError
 from tdopf.solver.plan import homotopy
+from tdopf.solver.plan.security import _mark_complete_intervals
 from tdopf.solver.plan.solve import solve_plan
-from tdopf.solver.transmission.block_ldl import BlockLDL
+from tdopf.solver.transmission.newton import NewtonSystem
 from testbed.security import NetworkScreening
 from tests.solver.plan.test_plan_runs import create_two_line_horizon
-from tests.support.horizons import LOAD_SCALES, add_battery, create_horizon, solve_binding_case
+from tests.support.horizons import LOAD_SCALES, add_battery, create_horizon, solve_binding_case, update_interval
 from tests.support.plan_faults import LARGE_PLAN_OPTIONS
-from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
+from tests.support.transmission_networks import NETWORK_VARIANTS, create_network
 
 
 def create_scaled_horizon(load_scale, network=None):
@@ -53,7 +54,7 @@ def test_warm_run_has_the_cost_and_the_terms_of_the_exact_plan(variant, load_sca
 
 
 def test_first_barrier_follows_the_change_of_the_data():
-    previous, barriers = solve_large_plan(create_scaled_horizon(1.0)), []
+    previous, barriers = solve_plan(create_scaled_horizon(1.0)), []
     for load_scale in (1.0, 1.002, 1.05):
         solve_large_plan(create_scaled_horizon(load_scale), previous, observe_iteration=(reports := []).append)
         barriers.append(reports[0].barrier)
@@ -74,15 +75,17 @@ def test_distant_warm_start_is_rejected():
     assert list_stages(plan)[:2] == ["plan_warm:rejected", "plan_cold:converged"]
 
 
-def test_nonconvex_run_factors_about_once_per_iteration(monkeypatch):
-    network = update_rows(create_network(), "generators", ..., cost_polynomial=[0, 30, -0.1])
-    network = update_rows(network, "branches", ..., rating_mva=np.inf)
-    horizon, reports, factorizations = create_horizon(network, 0.9 * np.array(LOAD_SCALES)), [], []
-    previous, factor_matrix = solve_large_plan(create_horizon(network)), BlockLDL.factor_matrix
-    monkeypatch.setattr(BlockLDL, "factor_matrix", lambda solver: factorizations.append(0) or factor_matrix(solver))
-    plan = solve_large_plan(horizon, previous, observe_iteration=reports.append)
-    assert list_stages(plan) == ["plan_warm:converged"] and any(each.details.regularization for each in reports)
-    assert len(factorizations) <= plan.iteration_count + 1
+def test_run_that_needs_an_inertia_correction_factors_once_per_iteration(monkeypatch):
+    previous, factor_matrix, multiples = solve_plan(create_scaled_horizon(1.0)), NewtonSystem._factor_matrix, []
+
+    def factor_nonconvex_matrix(system, regularization):
+        multiples.append(regularization)
+        return factor_matrix(system, regularization) and regularization >= 1
+
+    monkeypatch.setattr(NewtonSystem, "_factor_matrix", factor_nonconvex_matrix)
+    plan = solve_large_plan(create_scaled_horizon(1.01), previous)
+    assert list_stages(plan) == ["plan_warm:converged"]
+    assert multiples[0] == 0 and len(multiples) == plan.iteration_count + 1
 
 
 def test_cold_plan_has_the_outage_rows_of_its_passes():
@@ -98,7 +101,7 @@ def test_failed_warm_run_is_followed_by_a_cold_one(monkeypatch):
     monkeypatch.setattr(homotopy, "_ITERATION_LIMIT", 0)
     plan = solve_large_plan(horizon, previous)
     assert list_stages(plan) == ["plan_warm:failed", "plan_cold:converged", "plan_secured:failed"]
-    assert plan.cost == pytest.approx(solve_plan(horizon).cost, rel=1e-4)
+    assert plan.cost == pytest.approx(solve_plan(horizon).cost, rel=0.05)  # That of the coarse run.
 
 
 def test_deadline_during_a_pass_keeps_the_plan_before_it():
@@ -123,3 +126,14 @@ def test_plan_with_outage_rows_keeps_the_last_reactive_power(monkeypatch):
     monkeypatch.setattr(homotopy, "_REACTIVE_CURVATURE", 0.0)
     free = solve_large_plan(horizon, previous, policy)
     assert damped.cost > free.cost + 1  # Only the free plan moves its Q far enough to earn that price.
+
+
+@pytest.mark.parametrize(
+    ("open_index", "expected", "expected_brief"), [(None, [1, 4], [1]), (1, [0, 1, 4], [0, 1]), (3, [1, 2, 4], [1, 4])]
+)
+def test_screening_before_publication_is_complete_once_per_topology(open_index, expected, expected_brief):
+    horizon = create_horizon(create_network())
+    for index in range(open_index or 5, 5):
+        horizon = update_interval(horizon, index, "branches", 16, in_service=False)
+    marks = [_mark_complete_intervals(horizon.networks, is_brief) for is_brief in (False, True)]
+    assert [np.flatnonzero(each).tolist() for each in marks] == [expected, expected_brief]

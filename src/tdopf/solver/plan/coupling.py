@@ -19,6 +19,8 @@ from tdopf.solver.transmission.constraints.family import ConstraintFamily, Elimi
 from tdopf.solver.transmission.formulation import Formulation
 
 _ROW_KEY_BITS = 12  # A key is a device's first member, and then its row and side.
+# A battery's duties can leave an interior of 1e-6 pu, which the linearized capacity rows lack. Steps would then vanish.
+_REGULARIZATION = 1e-11
 
 
 class IntervalCoupling(ConstraintFamily):
@@ -70,6 +72,9 @@ class IntervalCoupling(ConstraintFamily):
         return ChainElimination(
             self.chains, self.interval_weight, row_weights, self._select_inequalities, state, factors
         )
+
+    def fill_regularization(self, largest: float, result: FloatArray) -> None:
+        result[:] = _REGULARIZATION
 
     def compute_row_ranges(self, model: Formulation) -> FloatArray:
         widths = self.split_members(np.minimum(model.upper - model.lower, 1.0)[self.variables])

@@ -152,7 +152,7 @@ class _Homotopy:
                 raise ShortageError("did not converge: a bus price exceeds that of lost load")
             was_short = is_short
             is_final |= point.mean_product <= _FINAL_BARRIER_MARGIN * final_barrier
-            if is_final and price_error <= _PRICE_TOLERANCE and _is_feasible(point, final_barrier * self._active_count):
+            if is_final and price_error <= _PRICE_TOLERANCE and self._is_feasible(final_barrier):
                 return point
             damping = min(_DAMPING_GROWTH * damping, _LARGEST_DAMPING) if is_final else 1.0
             ratio = np.clip((1 - self._length) ** 2, *_RATIO_RANGE) if iteration else _FIRST_RATIO
@@ -168,6 +168,14 @@ class _Homotopy:
         barrier *= _FINAL_BARRIER_GROWTH ** max(iteration - exact_count, 0)
         largest = _FINAL_BARRIER_RANGE[1] if iteration < _LATE_ITERATION else _LATE_BARRIER
         return self._price_unit * float(np.clip(barrier / self._price_unit, _FINAL_BARRIER_RANGE[0], largest))
+
+    def _is_feasible(self, final_barrier: float) -> bool:
+        """The residuals may change the cost as much as the barrier does. Rows without an interior have huge duals."""
+        point, duals = self._point, np.minimum(self._point.iterate.z, self._lost_load_price)
+        if point.primal_error > point.problem.options.primal_tolerance:
+            return False
+        cost_error = abs(np.vdot(point.iterate.y, point.balance)) + abs(duals @ point.slack_residual)
+        return bool(cost_error <= final_barrier * self._active_count)
 
     def _take_step(self, ratio: float, final_barrier: float, damping: float) -> None:
         point = reset_piece_slacks(self._point)
@@ -197,12 +205,6 @@ class _Homotopy:
         point, details = self._point, StepDetails(0.0, self._regularization, 1, self._rejection_count, None, 0.0)
         values = point.mean_product, point.cost, point.primal_error, price_error
         return IterationReport(self._path.iteration_count, *values, 0.0, self._length, details)
-
-
-def _is_feasible(point: MasterPoint, gap: float) -> bool:
-    """The residuals may change the scaled cost by ``gap``, to first order."""
-    cost_error = abs(np.vdot(point.iterate.y, point.balance)) + abs(point.iterate.z @ point.slack_residual)
-    return bool(cost_error <= gap) and point.primal_error <= point.problem.options.primal_tolerance
 
 
 def _scale_residuals(point: MasterPoint, fraction: float) -> MasterPoint:

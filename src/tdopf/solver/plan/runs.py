@@ -43,7 +43,7 @@ from tdopf.solver.transmission.report import build_solution
 _ITERATION_LIMIT = 120  # Of a run that is not the cold one.
 # A small secured plan's warm barrier, per pu of the carried rows' total violation.
 _BARRIER_PER_VIOLATION, _SECURED_BARRIER_RANGE = 0.05, (0.03, 0.3)
-# Of a large secured cold run, whose N-1 rows are far less accurate than these tolerances. A few of its many
+# Of a large secured elastic run, whose N-1 rows are far less accurate than these tolerances. A few of its many
 # inequalities shorten every step, and a further direction costs more than it gains unless the step is very short.
 # See journal/decisions/plan-latency.md.
 _LARGE_RUN_OPTIONS: dict[str, Any] = {
@@ -61,6 +61,14 @@ _LARGE_RUN_OPTIONS: dict[str, Any] = {
     "final_barrier_relaxation": (14, 1.5, 1e-4),
     "proximal_weight_per_price": 4e-3,
     "inertia_margin": 2.0,
+}
+# ``Start.COLD`` only finds the point of the first screening, since a run from a larger barrier follows at once.
+_COARSE_RUN_OPTIONS: dict[str, Any] = _LARGE_RUN_OPTIONS | {
+    "primal_tolerance": 0.1,
+    "dual_tolerance": 1e-2,
+    "master_dual_tolerance": 1e-2,
+    "worst_dual_tolerance": 10.0,
+    "final_barrier_range": (3e-3, 3e-3),
 }
 
 
@@ -121,10 +129,10 @@ class Solution(NamedTuple):
             return self.passes.attach_final_rows(warm_start)
         return attach_rows(warm_start, self.carried)
 
-    def refit_rows(self, security: Sequence[SecurityTask]) -> bytes:
+    def refit_rows(self, security: Sequence[SecurityTask], *, is_brief: bool = False) -> bytes:
         """Screen a solution without final passes, and return its warm start with the rows of that screening."""
-        iterate = self.iterate
-        passes = SecurityPasses(HorizonScreening(self.model, security), iterate.options.security, self.carried)
+        iterate, task = self.iterate, HorizonScreening(self.model, security, is_brief=is_brief)
+        passes = SecurityPasses(task, iterate.options.security, self.carried)
         passes.finish_run(iterate, self.run)
         return passes.attach_final_rows(encode_warm_start(iterate.problem, iterate.master))
 
@@ -158,7 +166,8 @@ def execute_run(
         )
         if needs_slack and not model.is_elastic:
             return execute_run(inputs, start, HorizonModel(model.horizon, is_elastic=True), None)
-        if is_short or has_stored_shortage(problem, warm_start):
+        # With its first N-1 rows, a plan often needs those variables only at the end of its run.
+        if is_short or start == Start.SECURED or has_stored_shortage(problem, warm_start):
             problem = problem.permit_shortage(model.shortage)
         problem = passes.add_carried_rows(problem) if passes else problem
         warm = decode_warm_start(problem, warm_start)
@@ -218,8 +227,7 @@ def _cover_carried_rows(problem: MasterProblem, warm: MasterIterate) -> float:
 
 def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, is_secured: bool) -> SolverOptions:
     """A large plan is screened only by ``Solution.refit_rows``, whose rows a further run or the next plan takes."""
-    start = Start.COLD if start in _ELASTIC_STARTS else start
-    options = options if start == Start.COLD else replace(options, iteration_limit=_ITERATION_LIMIT)
+    options = options if start in (Start.COLD, *_ELASTIC_STARTS) else replace(options, iteration_limit=_ITERATION_LIMIT)
     if not is_secured:
         return options
     if model.interval_count * len(model.islands[0].buses.number) <= options.security.exact_bus_limit:
@@ -230,4 +238,6 @@ def _choose_options(options: SolverOptions, start: Start, model: HorizonModel, i
     options = replace(options, security=security, barrier_growth=0.0)
     if start in _WARM_STARTS:
         return adapt_to_homotopy(options, sum(abs(each.buses.load_mw).sum() for each in model.islands) / model.base_mva)
-    return replace(options, **_LARGE_RUN_OPTIONS) if start == Start.COLD else options
+    if start == Start.COLD:
+        return replace(options, **_COARSE_RUN_OPTIONS)
+    return replace(options, **_LARGE_RUN_OPTIONS) if start in _ELASTIC_STARTS else options

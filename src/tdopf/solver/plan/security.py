@@ -21,9 +21,10 @@ from tdopf.solver.plan.joined_network import append_generators, join_networks
 class HorizonScreening:
     """A ``SecurityTask``. As in a single case, the feeders' DERs are part of the load after an outage."""
 
-    def __init__(self, model: HorizonModel, tasks: Sequence[SecurityTask]) -> None:
+    def __init__(self, model: HorizonModel, tasks: Sequence[SecurityTask], *, is_brief: bool = False) -> None:
+        """If ``is_brief``, only one advisory interval of each topology is screened for every outage."""
         self._model, self._tasks, self.policy = model, tasks, tasks[0].policy
-        self._is_complete = _mark_complete_intervals(model.horizon.networks)
+        self._is_complete = _mark_complete_intervals(model.horizon.networks, is_brief)
         island = model.islands[0]
         self._bus_count, self._branch_count = len(island.buses.number), len(island.branches.from_index)
         outages = [self._join_outages(interval, task.outages) for interval, task in enumerate(tasks)]
@@ -107,10 +108,11 @@ class HorizonScreening:
         return ScreeningFindings(*(join_table(getattr(findings, column.name)) for column in fields(findings)))
 
 
-def _mark_complete_intervals(networks: Sequence[TransmissionNetwork]) -> BoolArray:
+def _mark_complete_intervals(networks: Sequence[TransmissionNetwork], is_brief: bool) -> BoolArray:
     """Mark the first advisory interval, and the last interval before each change of the elements in service."""
     statuses = np.array([np.append(each.branches.in_service, each.generators.in_service) for each in networks])
     is_complete: BoolArray = np.append(np.diff(statuses, axis=0).any(axis=1), True)
+    is_complete[1 + is_complete[1:].argmax()] = not is_brief
     is_complete[1] = True
     return is_complete
 

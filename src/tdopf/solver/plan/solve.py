@@ -27,7 +27,7 @@ from tdopf.solver.plan.schedule import (
     list_reserve_restrictions,
 )
 
-ITERATION_BUDGET = 250  # Of all runs of a plan, without its final N-1 passes.
+ITERATION_BUDGET = 250  # Of all runs of a plan, without its N-1 passes.
 _ELASTIC_ITERATION_BUDGET = 150  # If those have all failed.
 # No result has a plan's powers, and the reduced feeders are less accurate than this.
 PLAN_OPTIONS = replace(
@@ -98,7 +98,7 @@ class _PlanSolve:
         if not solution:
             stages = tuple(map(str, path.entries))
             return PlanFailure(PlanFailureCause.NOT_CONVERGED, self._reason, path.iteration_count, stages)
-        return self._complete_plan(self._secure_solution(solution))
+        return self._complete_plan(solution if solution.start == Start.COLD else self._secure_solution(solution))
 
     def _spend_budget(self, find_solutions: Callable[[], Iterator[Solution | None]]) -> Solution | None:
         """Return the last of ``find_solutions`` before the end of the budget."""
@@ -124,7 +124,9 @@ class _PlanSolve:
             return
         if self._inputs.warm_start:
             solution = self._execute_run(Start.WARM, model)
-        yield (solution := solution or self._execute_run(Start.COLD, model))
+        if not solution and (solution := self._execute_run(Start.COLD, model)):
+            solution = self._secure_solution(solution)
+        yield solution
         yield self._leave_surplus(solution) if solution else self._recover_from_failures(model)
 
     def _find_elastic_solution(self) -> Iterator[Solution | None]:
@@ -132,13 +134,16 @@ class _PlanSolve:
 
     def _secure_solution(self, solution: Solution) -> Solution:
         """Make the N-1 passes of a large plan. A failure or a deadline leaves the last solution before it."""
+        inputs, previous_count = self._inputs, self._path.iteration_count
         for start in (Start.SECURED, Start.REFITTED) if solution.lacks_rows() else ():
-            assert self._inputs.security
-            warm_start = solution.refit_rows(self._inputs.security)
-            self._inputs = self._inputs._replace(warm_start=warm_start, observe=self._observe_pass)
+            assert inputs.security
+            warm_start = solution.refit_rows(inputs.security, is_brief=True)
+            self._inputs = inputs._replace(warm_start=warm_start, observe=self._observe_pass)
             if not (secured := self._execute_run(start, solution.model)):
                 break
             solution = secured
+        self._inputs = inputs
+        self._iteration_budget += self._path.iteration_count - previous_count
         return solution
 
     def _complete_plan(self, solution: Solution) -> Plan:
