@@ -377,6 +377,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [After a forecast that was cut short, every later one missed its deadline](bugs/direct-solve-after-cut-short-case.md)
 - [A contributed advisory load was judged at the binding interval's bus limits](bugs/advisory-load-judged-at-binding-limits.md)
 - [A plan's steps vanish beside a battery whose duties need all its energy](bugs/plan-steps-vanish-at-battery-duty.md)
+- [A carried proximal term kept a stale dispatch](bugs/carried-term-kept-a-stale-dispatch.md)
 
 ## Bugs found in 7f6e97a7
 

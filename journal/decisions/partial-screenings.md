@@ -31,13 +31,13 @@ Whole solves, with the pricing run. The last column includes [the rule for block
 
 | Network | b46a3660: cold; warm | These changes but the pricing run's end | With all |
 |---|---|---|---|
-| `case13659_pegase` | 214; 94-157 | 139; 56-127 | 77; 23-46 |
-| With 200 feeders | 231; 443, and a failed run | 200; 59-106 | 105; 49-52 |
-| `case19402_goc` | 96; 19-63 | 101; 15-53 | 93; 15-32 |
+| `case13659_pegase` | 214; 94-157 | 139; 56-127 | 242; 36-49 |
+| With 200 feeders | 231; 443, and a failed run | 200; 59-106 | 105; 52-64 |
+| `case19402_goc` | 96; 19-63 | 101; 15-53 | 106; 14-26 |
 | `case10192_epigrids` | 63; 11-43 | 60; 12-41 | 56; 12-33 |
 
-The cold figures of the last two columns in the first and third rows start from the plain optimum, as a forecast with a plan does.
-On `case13659_pegase`, the costs with penalties of 16:50-17:10 were 5.33-5.47 million $/h, and are 5.31-5.33. On `case10192_epigrids` they differ by at most 0.3%, which is within the tolerated gap.
+The cold figures of the middle column's first and third rows start from the plain optimum, as a forecast with a plan does. With all changes, such starts took 78 and 73 iterations without the pricing run.
+On `case13659_pegase`, the costs with penalties of 16:50-17:10 were 5.33-5.47 million $/h, and are 5.30-5.33. On `case10192_epigrids` they differ by at most 0.3%, which is within the tolerated gap.
 
 Eight PGLib networks of 793-4,917 buses without feeders, one cold and five warm solves with seed 20011, had 1-8 complete screenings per warm solve, and have one in 38 of 40. Their warm median fell from 11-92 iterations to 10-37.
 Their mean costs with penalties differ by -0.7% to +0.03%, except on `793_goc`. That has four outages without a power flow instead of three, and so half the penalties; before the rule for blocked steps it had three.

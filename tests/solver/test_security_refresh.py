@@ -8,7 +8,7 @@ import pytest
 from benchmarks.security import read_case, scale_loads
 from tdopf.model.security import OVERLOAD_THRESHOLD
 from tdopf.solver.master.security_screening import _subtract_imbalances
-from tdopf.solver.master.security_warm_start import detach_rows
+from tdopf.solver.master.security_warm_start import attach_rows, detach_rows
 from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.options import RefreshOptions, SecurityOptions, SolverOptions
 from tdopf.solver.serial_pool import SerialPool
@@ -22,12 +22,11 @@ OPTIONS = SolverOptions(security=SecurityOptions(exact_bus_limit=0, relative_gap
 class RecordingScreening(NetworkScreening):
     def __init__(self, network, policy):
         super().__init__(network, policy)
-        self.kinds, self.barriers, self.reports = [], [], []
+        self.kinds = []
 
     def screen_outages(self, point, query, *, may_be_final):
         if len(query.outages):
             self.kinds.append("complete" if len(query.outages) == len(self.outages) else "partial")
-            self.barriers.append(self.reports[-1].barrier)
         return super().screen_outages(point, query, may_be_final=may_be_final)
 
 
@@ -39,21 +38,36 @@ def case():
 
 def solve_recorded(network, policy, warm_start=None, options=OPTIONS):
     task = RecordingScreening(network, policy)
-    arguments = {"warm_start": warm_start, "options": options, "observe_iteration": task.reports.append}
-    result = solve_two_stage(network, (), (), SerialPool(()), security=task, **arguments)
+    result = solve_two_stage(network, (), (), SerialPool(()), warm_start=warm_start, security=task, options=options)
     assert evaluate_security(network, policy, result.solution).unpriced_excess < OVERLOAD_THRESHOLD
     return result, task
 
 
-def test_warm_run_is_screened_early_only_after_a_solve_whose_first_rows_were_wrong(case):
-    result, task = solve_recorded(*case)
-    assert task.kinds[0] == "complete"
-    first_barriers = []
-    for _ in range(2):
-        result, task = solve_recorded(*case, result.warm_start)
-        assert task.kinds[0] == "partial" and task.kinds.count("complete") == 1
-        first_barriers.append(task.barriers[0])
-    assert first_barriers[0] > RefreshOptions().late_barrier >= first_barriers[1]
+@pytest.mark.parametrize(("is_trusted", "expected"), [(False, "partial"), (True, "complete")])
+def test_warm_run_is_screened_early_only_after_a_solve_whose_first_rows_were_wrong(case, is_trusted, expected):
+    (network, policy), (result, task) = case, solve_recorded(*case)
+    warm_start, carried = detach_rows(result.warm_start, MasterProblem(network), task)
+    warm_start = attach_rows(warm_start, carried._replace(is_trusted=is_trusted, damped_solve_count=0))
+    options = replace(OPTIONS, security=replace(OPTIONS.security, refresh=RefreshOptions(late_barrier=0.0)))
+    assert solve_recorded(scale_loads(network, 1.01), policy, warm_start, options)[1].kinds[0] == expected
+
+
+def test_carried_proximal_term_does_not_keep_the_dispatch_of_another_forecast(case):
+    def compute_cost(result):
+        return result.statistics.objective + evaluate_security(network, policy, result.solution).penalty
+
+    network, policy = case
+    largest = np.arange(len(network.generators.p_max_mw)) == solve_secured(*case)[0].solution.generator_p_mw.argmax()
+    generators = replace(network.generators, in_service=network.generators.in_service & ~largest)
+    tripped, task = solve_recorded(replace(network, generators=generators), policy)
+    warm_start, carried = detach_rows(tripped.warm_start, MasterProblem(network), task)
+    options = replace(OPTIONS, security=replace(OPTIONS.security, refresh=RefreshOptions(carried_damping=100.0)))
+    undamped, damped = (
+        solve_recorded(*case, attach_rows(warm_start, carried._replace(damped_solve_count=count)), options)[0]
+        for count in (0, 5)
+    )
+    assert any(entry.startswith("pricing") for entry in damped.statistics.solve_path)
+    assert compute_cost(damped) == pytest.approx(compute_cost(undamped), rel=0.01)
 
 
 def test_warm_run_corrects_its_rows_without_a_further_complete_screening(case):
@@ -71,9 +85,9 @@ def test_warm_start_without_rows_is_screened_completely_before_it_converges(case
 
 
 def test_inaccurate_pricing_run_damps_a_limited_count_of_later_solves(case):
-    def create_options(nonlinear_gap):
+    def create_options(nonlinear_gap, relative_gap=1e-4):
         refresh = RefreshOptions(nonlinear_gap=nonlinear_gap, undamped_correction_limit=1, damped_solve_count=3)
-        security = replace(OPTIONS.security, relative_gap=1e-4, refresh=refresh)
+        security = replace(OPTIONS.security, relative_gap=relative_gap, refresh=refresh)
         return replace(OPTIONS, security=security)
 
     def detach_state(result):
@@ -85,7 +99,7 @@ def test_inaccurate_pricing_run_damps_a_limited_count_of_later_solves(case):
     result, states = solve_recorded(*case, options=create_options(1e-9))[0], []
     for _ in range(3):
         states.append((detach_state(result).damped_solve_count, detach_state(result).rows.is_exact.any()))
-        result = solve_recorded(*case, result.warm_start, create_options(1.0))[0]
+        result = solve_recorded(*case, result.warm_start, create_options(1.0, relative_gap=0.01))[0]
     assert states == [(2, True), (1, True), (0, False)]
 
 

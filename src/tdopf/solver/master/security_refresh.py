@@ -21,7 +21,13 @@ from tdopf.solver.master.security import (
 )
 from tdopf.solver.master.security_fitting import add_cuts, fit_rows
 from tdopf.solver.master.security_pairs import BINDING_SHARE, Pairs, select_row_pairs
-from tdopf.solver.master.security_screening import COMPLETE_SCOPE, ScreenedIterate, ScreeningScope, screen_iterate
+from tdopf.solver.master.security_screening import (
+    COMPLETE_SCOPE,
+    ScreenedIterate,
+    ScreeningScope,
+    compute_tolerated_gap,
+    screen_iterate,
+)
 from tdopf.solver.master.security_search import Descent
 from tdopf.solver.master.security_warm_start import CarriedRows
 from tdopf.solver.options import SolverOptions
@@ -31,6 +37,7 @@ from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.secondary_costs import Damping
 
 _CARRIED_OUTAGE_RATIO = 2  # Of the outages in a warm start to those that the last screening found near a limit.
+_KEPT_GAIN = 0.5
 
 
 class LargeNetworkPasses(SecurityPasses):
@@ -59,6 +66,8 @@ class LargeNetworkPasses(SecurityPasses):
         self._damping_weight, self._damped_solve_count = 0.0, carried.damped_solve_count
         self._relative_gap = 0.0  # Of the last screening.
         self._has_begun = self._has_late_screening = self._needs_complete_screening = False
+        self._has_carried_damping = False
+        self._is_held_back = False  # That term has cost more than the tolerated gap, so a further pass is due.
         self._remaining_step = 1.0  # The part of the residuals at the last recentring that the steps have left.
 
     def revise_rows(self, iterate: CoupledIterate) -> bool:
@@ -101,7 +110,7 @@ class LargeNetworkPasses(SecurityPasses):
         self._has_begun, security = True, iterate.problem.security
         if not (security and self._carried.damped_solve_count) or self.last_screening:
             return False
-        self._damping_weight = self._options.refresh.carried_damping
+        self._damping_weight, self._has_carried_damping = self._options.refresh.carried_damping, True
         continue_with_rows(iterate, security._replace(damping=self._create_damping(iterate)), iterate.barrier)
         return True
 
@@ -178,19 +187,43 @@ class LargeNetworkPasses(SecurityPasses):
             barrier = super()._choose_barrier(iterate, screening)
         return max(barrier, options.smallest_barrier)
 
-    def _examine_pricing_run(self, iterate: CoupledIterate) -> None:
-        """It shows whether an undamped run stays where its rows hold, and so whether later solves need the term."""
-        options, priced = self._options.refresh, self._priced_iterate
-        if self._damped_solve_count > 1 or not self.last_screening:
+    def solve_for_prices(self, iterate: CoupledIterate, run: Run) -> None:
+        """If a carried term has kept the dispatch near the last one, repeat the passes without it, and price again."""
+        super().solve_for_prices(iterate, run)
+        if not self._is_held_back:
             return
+        self._has_carried_damping, self._priced_iterate = False, None
+        self._damping_weight, self._damped_solve_count, self._correction_count, self._closing_level = 0.0, 0, 0, 0
+        self._coarse_count = self._options.refresh.correction_limit
+        self.finish_run(iterate, run)
+        super().solve_for_prices(iterate, run)
+
+    def _needs_revision(self, iterate: CoupledIterate, screening: ScreenedIterate, *, is_converged: bool) -> bool:
+        is_held_back, self._is_held_back = self._is_held_back, False
+        return super()._needs_revision(iterate, screening, is_converged=is_converged) or is_held_back
+
+    def _examine_pricing_run(self, iterate: CoupledIterate) -> None:
+        """It shows what the term has cost, and whether later solves need it to stay where their rows hold."""
+        options, priced, screening = self._options.refresh, self._priced_iterate, self.last_screening
+        if not screening:
+            return
+        gain = np.inf
         if priced:
-            outages = np.setdiff1d(self._near_outages, self.last_screening.unsolved)
+            gain = iterate.compute_objective() - iterate.point.damping_cost - priced.compute_objective()
+        tolerated_gain = compute_tolerated_gap(iterate) if self._has_carried_damping else np.inf
+        if gain <= tolerated_gain and self._damped_solve_count > 1:
+            return
+        gap, hidden_penalty = np.inf, 0.0
+        if priced:
+            outages = np.setdiff1d(self._near_outages, screening.unsolved)
             scope = ScreeningScope(outages, measures_margins=False, absorbs_imbalances=True)
-            gap = screen_iterate(priced, self._task, None, scope, may_be_final=False).assessment.gap
-            if gap <= options.nonlinear_gap * abs(priced.compute_objective()):
-                return
-        self._damped_solve_count = options.damped_solve_count
-        self._final_rows = self._fit_final_rows(iterate, self.last_screening)
+            assessment = screen_iterate(priced, self._task, None, scope, may_be_final=False).assessment
+            gap, hidden_penalty = assessment.gap, assessment.hidden_penalty - screening.assessment.hidden_penalty
+        # However wrong the rows are at that run's end, corrections can keep a part of its gain.
+        self._is_held_back = max(gain - hidden_penalty, _KEPT_GAIN * gain) > tolerated_gain
+        if self._damped_solve_count <= 1 and gap > options.nonlinear_gap * abs(iterate.compute_objective()):
+            self._damped_solve_count = options.damped_solve_count
+            self._final_rows = self._fit_final_rows(iterate, screening)
 
     def _weigh_errors(self, pairs: Pairs) -> FloatArray:
         if not self._damping_weight:
