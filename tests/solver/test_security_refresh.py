@@ -57,7 +57,8 @@ def test_carried_proximal_term_does_not_keep_the_dispatch_of_another_forecast(ca
         return result.statistics.objective + evaluate_security(network, policy, result.solution).penalty
 
     network, policy = case
-    largest = np.arange(len(network.generators.p_max_mw)) == solve_secured(*case)[0].solution.generator_p_mw.argmax()
+    output_mw = solve_secured(*case, options=OPTIONS)[0].solution.generator_p_mw
+    largest = np.isin(np.arange(len(output_mw)), np.argsort(-output_mw)[:3])
     generators = replace(network.generators, in_service=network.generators.in_service & ~largest)
     tripped, task = solve_recorded(replace(network, generators=generators), policy)
     warm_start, carried = detach_rows(tripped.warm_start, MasterProblem(network), task)
