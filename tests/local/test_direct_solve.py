@@ -21,6 +21,7 @@ from tdopf.solver.master import termination
 from tdopf.solver.master.path import Outcome, SolvePath
 from tests.local.test_deadline import (
     LARGE_NETWORK_OPTIONS,
+    PEAK,
     STEPS,
     assert_says_what_it_lacks,
     create_forecast,
@@ -28,6 +29,7 @@ from tests.local.test_deadline import (
     describe_result,
 )
 from tests.support.simulated_cluster import run_in_virtual_time
+from tests.support.two_bus_grid import parse_rows, read_two_bus_grid
 from tests.support.virtual_case import FORECAST_DIGEST, solve_until_deadline, spend_time
 
 DEADLINE_SECONDS = 1000
@@ -188,6 +190,18 @@ def test_suspected_solution_is_published_if_its_comparison_is_late(grids, solver
     assert timed.seconds <= DEADLINE_SECONDS and describe_result(timed) == (True, False)
     assert_says_what_it_lacks(timed)
     assert verify_result(grids[0], create_forecast(solver, 0.71, ADVISORY_SCALES), timed.files).passed
+
+
+def test_suspected_secure_solution_outranks_the_unsecured_required_one(tmp_path, suspicion):
+    def stall_comparison(solve_count, _):
+        spend_time(9000 * (solve_count > 2))
+
+    security, ramps = {"outages": ["branch.*"], "rating": "A"}, {"generator_ramps": "element,ramp_mw\ngen.3,20"}
+    grid = read_two_bus_grid(tmp_path, "mpc.branch(:, 6) = 140;", ramps, security=security)
+    with LocalSolver(grid, 1) as solver:
+        forecast = parse_rows(grid, PEAK)
+        timed = solve_until_deadline(solver, forecast, 2000, intercept_iteration=stall_comparison)
+    assert describe_result(timed) == (True, False) and timed.summary["security"] == "secure"
 
 
 def replay_result(grid, forecast, timed):

@@ -324,7 +324,9 @@ class _CaseWork(Generic[Result_co]):
                     await suspected.verify_result()
                     return suspected
                 suspected = candidate
-                if revised.suspected and self._budget.is_limited and not self._solves.incumbent.has_candidate:
+                # The required solve's first solution has no N-1 rows, or outdated ones.
+                is_needed = bool(case.screening) or not self._solves.incumbent.has_candidate
+                if revised.suspected and self._budget.is_limited and is_needed:
                     await self._solves.keep_suspected_solution(case, candidate)
             applied = revised
 
