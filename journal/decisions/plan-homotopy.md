@@ -105,7 +105,8 @@ Closed loops of `real_day --secure --local`, with the earlier runs of the plan a
 | `--case case2000_goc --feeders 40 --seed 20012`, from 21:00, whose penalties are 17 times its cost: the first six warm runs | 42, 34, 41, 64, 28, 33 | 21, 20, 44, 15, 20, 18 |
 
 Both workloads still search in a third of their plans, with up to 185 iterations of one interval, because their priced overloads cause negative prices of Q at a falling load.
-No crossing of a large secured plan at night was run.
+With 60 outages and seed 20002, the night of `case2000_goc` from 21:30 has two crossings, and all 20 forecasts are secure and have their plans.
+`plan_regret --seed 20021`, whose small plans lack this run, has regrets of 5.5e-10, 7.7e-7 and 8.8e-8 at 12:30, 16:18 and 18:00.
 
 ## What stands in the way
 

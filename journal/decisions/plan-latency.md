@@ -22,7 +22,7 @@ A large warm plan was screened after its run, but only for the next plan's rows.
 ## The run
 
 Only a secured plan above 500 buses has these options, in its warm and cold runs. Its N-1 rows tolerate a gap of 3%, and its loads have errors of 2%.
-Small plans, plans without `[security]` and crossings are unchanged.
+Small plans, plans without `[security]` and crossings are unchanged. [A homotopy](plan-homotopy.md) has since replaced the warm run and the passes.
 
 | One change, on one horizon of 200 feeders | Counts |
 |---|---|
