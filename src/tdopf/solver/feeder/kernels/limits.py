@@ -133,7 +133,7 @@ def _compute_squared_voltage(arrays: PackedArrays, port: int) -> float:
 
 
 @compile_subroutine
-def mark_nearest_ports(arrays: PackedArrays) -> None:
+def _mark_nearest_ports(arrays: PackedArrays) -> None:
     """Mark each chunk's nearest lower and upper limit, which restrict a step on behalf of its distant ones."""
     network, problem, _, _, work = unpack_arrays(arrays)
     for chunk in range(1, len(network.chunks)):
@@ -249,4 +249,6 @@ def mark_near_limits(arrays: PackedArrays, is_wide: bool) -> int:
             count += _mark_current_limits(arrays, current, current + screen.current_count, loading)
         port, eliminated = port + screen.port_count, eliminated + screen.eliminated_count
         current += screen.current_count
+    if is_wide:
+        _mark_nearest_ports(arrays)
     return count

@@ -4,7 +4,7 @@ from tdopf.solver.feeder.kernels.context import SheddingStatus, get_context, get
 from tdopf.solver.feeder.kernels.excesses import Revision, revise_bands, write_pricing
 from tdopf.solver.feeder.kernels.inequalities import evaluate_inequalities
 from tdopf.solver.feeder.kernels.layout import EMERGENCY_GAP, INEQUALITIES_PER_CONTROL, REACH, SOFTNESS, unpack_arrays
-from tdopf.solver.feeder.kernels.limits import count_monitored, mark_near_limits, mark_nearest_ports
+from tdopf.solver.feeder.kernels.limits import count_monitored, mark_near_limits
 from tdopf.solver.feeder.kernels.soft_pairs import solve_soft_pair
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
@@ -64,25 +64,21 @@ def _inherit_pairs(arrays: PackedArrays, saved_count: int) -> None:
 
 @compile_in_place
 def add_near_limits(arrays: PackedArrays) -> None:
-    """Make the marked limits, and all others that could soon bind, the inequalities.
-
-    An emergency limit remains one only if its normal limit is marked or near.
-    """
+    """Make the marked limits, and all others that could soon bind, the inequalities."""
     _, problem, iterate, _, work = unpack_arrays(arrays)
     mark_near_limits(arrays, True)
     context, saved_count, is_monitored = get_context(arrays), _save_pairs(arrays), work.is_monitored
-    monitored, emergency_limits, count, emergency_count = context.index_buffer[0], context.index_buffer[1], 0, 0
-    for key in context.previous_keys[saved_count - len(iterate.emergency_rows) : saved_count]:
-        emergency_limits[emergency_count] = key - _EMERGENCY_KEY_OFFSET
-        emergency_count += is_monitored[key - _EMERGENCY_KEY_OFFSET]
-    mark_nearest_ports(arrays)
+    emergency_keys = context.previous_keys[saved_count - len(iterate.emergency_rows) : saved_count]
+    for key in emergency_keys:
+        is_monitored[key - _EMERGENCY_KEY_OFFSET] = True
+    monitored, count = context.index_buffer[0], 0
     for limit in range(len(is_monitored)):
         if is_monitored[limit]:
             monitored[count], count = limit, count + 1
-    resize_inequalities(arrays, count, emergency_count)
+    resize_inequalities(arrays, count, len(emergency_keys))
     hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    for index in range(emergency_count):
-        iterate.emergency_rows[index] = hard_count + count_monitored(arrays, emergency_limits[index])
+    for index, key in enumerate(emergency_keys):
+        iterate.emergency_rows[index] = hard_count + count_monitored(arrays, key - _EMERGENCY_KEY_OFFSET)
     _inherit_pairs(arrays, saved_count)
 
 
