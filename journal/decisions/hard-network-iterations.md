@@ -52,6 +52,26 @@ The rule changed three of seven other forecasts, which took 186 iterations inste
 It now ends by [the rule of the comparison with holding](searches-at-night.md), once its devices are fixed. In one trace, that rule held at iteration 11 of 30.
 The run is still needed: [at night](searches-at-night.md) it found a result without shedding in four of four intervals.
 
+## Checks
+
+With 200 feeders from 16:45, as in the problem above:
+
+| Network | b46a3660: cold; warm | c5fa2a38 | Cost |
+|---|---|---|---|
+| `case13659_pegase` | 397; not run | 86; 57, 34, 30 | +0.03%, in another minimum |
+| `case19402_goc` | 24; 12, 11 | 23; 11, 12, 13 | Within 0.005% |
+| `case10192_epigrids` | 24; 19, 13 | 21; 18, 12, 17 | Within 0.005% |
+
+| Benchmark | b46a3660 | c5fa2a38 |
+|---|---|---|
+| `convergence pglib --seeds 20031 --max-buses 9000 --scenarios own negative`: p50 and p99, cold; warm | 20, 54; 13, 44 | 19, 48; 13, 42 |
+| `convergence generated --seeds 20021 --feeders 40 120 --forecasts 4` | 72 of 72 | The same, with equal medians |
+| `optimality --grids 30 --first-seed 20041 --many-feeder-grids 0` | Stopped early | All pass |
+| `shortages --seed 20061 --min-buses 100 --max-buses 2400`: p90 of new and cold shortages | 45, 34 | 48, 40; the same count of verdicts |
+| `infeasible --seed 20051 --buses 600 --feeders 60` | `many_feeders` omits one cause | The same. `exclusive_windows` takes 55 iterations instead of 41 |
+
+`ablation` and `ramp_shortage` were not run.
+
 ## What did not work
 
 | Attempt | Outcome |
@@ -73,9 +93,13 @@ The run is still needed: [at night](searches-at-night.md) it found a result with
 
 ## What stands in the way
 
-The aims were 60 iterations cold and 25 warm. Plain runs on `case10192_epigrids` and `case19402_goc` meet them. On `case13659_pegase`, warm runs take about 35, and cold ones 45-70, with a tail of up to 160 around noon.
+The aims were 60 iterations cold and 25 warm. Plain runs on `case10192_epigrids` and `case19402_goc` meet them. On `case13659_pegase`, warm runs take 26-57, and cold ones 40-90, with a tail of up to 175 around noon.
+The comparison with holding added 24 and 36 iterations to two of six warm forecasts with 200 feeders; its worth there was not measured.
 
 That tail is a descent through the negative-price pockets at `μ` ≈ 10⁻⁶: each full step gains about 8 of 3,074,000 $/h and changes some price by half of the median, and 80 of them gain 0.03%.
 The stationarity tolerance admits no earlier end. One multiple of the Laplacian serves all pockets, so a weakly concave one is left slowly. A correction per pivot was not built.
 
 With 2,400 feeders, a warm start that has shed load also spends about 12 iterations before it restarts with its supply voltages.
+
+The cold forecast of 12:00 on `case13659_pegase` with 200 feeders had no result after 336 iterations. Its first run kept an imbalance of 2 pu of Q at one bus for over 200 iterations, with lengths near 0.1,
+before the diagnosis began. Whether that case is feasible, and what b46a3660 does with it, was not examined.
