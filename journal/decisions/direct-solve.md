@@ -72,7 +72,8 @@ The comparison is now one solve without the offers, which ends at its first solu
 `case19402_goc` always sheds 12 MW, and seems to have had that second solve in every forecast at full size. With 200 feeders, its suspects were batteries that are worth 1,000-3,000 $/MWh within their feeders, at buses with prices of 14-134.
 Such a battery now counts only up to its own feeder's shed load.
 
-**The evening peak still has two solves,** and they stand in the way of the p99. Counting only a battery's unused power lowers the estimate fourfold, but removed no suspicion there.
+At full size that network was still suspected, and its comparison ran out of time, so a secured solution with suspected terms is an incumbent. Under `[security]`, [storage is now rarely a suspect](../bugs/dropped-terms-drain-storage.md).
+**A forecast with suspected generators still has two solves.** Counting only a battery's unused power lowers the estimate fourfold, but had removed no suspicion at the peak.
 Carrying the verdict to the next forecast was not built: it would drop or keep terms untested, and each renewal would still be among the slowest forecasts.
 
 ## Checks
@@ -80,6 +81,7 @@ Carrying the verdict to the next forecast was not built: it would drop or keep t
 | Check | Result |
 |---|---|
 | `closed_loops`, seeds 2000-2499, before and at bc792c21 | In both, 2 fail or shed, 1 loses an interval and 18 of 280 cost more. Afterwards one plan of seed 2150 did not converge; its cause was not traced |
+| The same at 96b3d8a1, with other changes of the solver | 2 fail or shed, none loses an interval or its plan, and 18 of 281 cost more |
 | `history_campaign --secure 200 --seed 20011 --part 0` | No violation in six faults |
 
 ## The cost

@@ -87,3 +87,14 @@ def test_storage_at_a_bus_with_cheap_power_is_not_suspected_of_distant_shedding(
     files = solve_rows(read_feeder_grid(tmp_path, STORAGE, amps=80, fields=fields, shortage={}), HEADER + LATER_ROW)
     assert read_summary(files)["unserved_mw"] == pytest.approx(1, abs=0.1)
     assert sum(bool(case.plan_terms) for case in cases) == 1
+
+
+def test_secured_case_keeps_the_offers_of_storage_that_cannot_serve_the_shed_load(tmp_path, monkeypatch):
+    """Bus 1 sheds load behind its lines because of its generators' offers. The battery is at bus 2."""
+    replace_terms(monkeypatch, generator_cost_per_mwh=[2e4, 2e4, 0], battery_discharge_cost_per_mwh=[4500])
+    fields = "mpc.bus(1, 3) = 41; mpc.bus(2, 3) = 0; mpc.branch(:, 6) = 20;"
+    security = {"outages": ["branch.*"], "rating": "A", "rating_scale": 5}
+    grid = read_feeder_grid(tmp_path, STORAGE, fields=fields, shortage={}, security=security)
+    files = solve_rows(grid, HEADER + LATER_ROW)
+    assert read_summary(files)["unserved_mw"] == 0 and "load was shed" in list_plan_warnings(files)[0]
+    assert read_column(files, "ders", "p_kw")[0] < 1
