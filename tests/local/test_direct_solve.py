@@ -238,3 +238,17 @@ def test_cold_case_of_a_large_network_has_a_repeatable_result_at_any_deadline(gr
     assert describe_result(timed) == (False, plan_iteration > 1)
     for digest, timed in results.items():
         assert replay_result(grid, forecast, timed) == digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the case has no time for its plan")
+def test_case_with_similar_loads_that_needs_all_of_its_time_is_published(solver):
+    steps = replace(STEPS, iteration=40)
+    seconds = solve_until_deadline(solver, create_forecast(solver, 0.71), 1, steps).seconds
+    assert solve_next_forecast(solver, deadline_seconds=seconds, steps=steps).seconds <= seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the required solve comes first after a slow case")
+def test_case_with_time_for_one_solve_and_its_plan_has_the_plan(solver):
+    steps = replace(STEPS, iteration=40)
+    solver.plan_state = (timed := solve_next_forecast(solver, deadline_seconds=9000, steps=steps)).outcome.plan_state
+    assert not solve_next_forecast(solver, deadline_seconds=1.5 * timed.seconds, steps=steps).outcome.has_plan_fallback
