@@ -379,6 +379,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A plan's steps vanish beside a battery whose duties need all its energy](bugs/plan-steps-vanish-at-battery-duty.md)
 - [A carried proximal term kept a stale dispatch](bugs/carried-term-kept-a-stale-dispatch.md)
 - [A few MW of shed load turned the look-ahead off for the whole peak](bugs/dropped-terms-drain-storage.md)
+- [A returning load ended on the lower branch of its PV curve](bugs/returning-load-on-lower-branch.md)
 
 ## Bugs found in 7f6e97a7
 

@@ -12,10 +12,12 @@ A histogram of the inequalities' values showed that most of them were far from b
 A cold start monitors every retained voltage, and its large barrier adds the emergency limit of almost each one. An emergency limit was never dropped, and it kept its normal limit monitored, through every restart and warm start of the day.
 Each such feeder also repeated its standalone solves in every START.
 
-An emergency limit now leaves with its normal limit, at a START, a RESTART and in a warm start. On `case13659_pegase`, 50 rounds of steps took 4.6 s instead of 5.7, and the rounding 0.47 s instead of 0.70.
-On the as-found day of `case10192_epigrids`, Ckt24 has 604 monitored limits instead of 4,020, and seven warm forecasts from 12:35 took 127 iterations against 128, at costs within 3 $/h.
+In 96d9c07a, an emergency limit left with its normal limit, at a START, a RESTART and in a warm start. On `case13659_pegase`, 50 rounds of steps took 4.6 s instead of 5.7, and the rounding 0.47 s instead of 0.70.
+On the as-found day of `case10192_epigrids`, Ckt24 had 604 monitored limits instead of 4,020, and seven warm forecasts from 12:35 took 127 iterations against 128, at costs within 3 $/h.
 
-It also leaves if its normal limit is monitored only as its chunk's nearest, since one such limit repeats the standalone solves. The figures above predate that rule, whose own gain was not measured.
+In 17bf60de it also left if its normal limit was monitored only as its chunk's nearest, since one such limit repeats the standalone solves. That rule's own gain was not measured.
+
+**Both are reverted,** because they [lost an interval](../bugs/returning-load-on-lower-branch.md). They could return once a warm solution that fails the release check is solved again from a cold start.
 
 **Rejected: dropping distant limits within a run,** whenever a barrier of at most 3e-4 falls. A cold run at 12:30 then took 48 iterations instead of 23, and four forecasts of `case19402_goc` without N-1 took 66 instead of 59.
 The likely cause is that thousands of distant limits outweigh the barrier terms of a free Q, so that dropping them moves the central path.
