@@ -380,6 +380,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A carried proximal term kept a stale dispatch](bugs/carried-term-kept-a-stale-dispatch.md)
 - [A few MW of shed load turned the look-ahead off for the whole peak](bugs/dropped-terms-drain-storage.md)
 - [A returning load ended on the lower branch of its PV curve](bugs/returning-load-on-lower-branch.md)
+- [Inexact rows led an outage to its collapse, and the passes cycled](bugs/inexact-rows-led-an-outage-to-its-collapse.md)
 
 ## Bugs found in 7f6e97a7
 

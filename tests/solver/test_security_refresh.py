@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from benchmarks.security import read_case, scale_loads
-from tdopf.model.security import OVERLOAD_THRESHOLD
+from tdopf.model.security import OVERLOAD_THRESHOLD, SecurityPolicy
+from tdopf.model.shortage import ShortagePolicy
 from tdopf.solver.master.security_screening import _subtract_imbalances
 from tdopf.solver.master.security_warm_start import attach_rows, detach_rows
 from tdopf.solver.master.two_stage import solve_two_stage
@@ -102,6 +103,25 @@ def test_inaccurate_pricing_run_damps_a_limited_count_of_later_solves(case):
         states.append((detach_state(result).damped_solve_count, detach_state(result).rows.is_exact.any()))
         result = solve_recorded(*case, result.warm_start, create_options(1.0, relative_gap=0.01))[0]
     assert states == [(2, True), (1, True), (0, False)]
+
+
+def test_solve_records_whether_its_first_rows_were_accurate(case):
+    is_trusted, warm_start = [], None
+    for _ in range(3):
+        result, task = solve_recorded(*case, warm_start)
+        warm_start = result.warm_start
+        is_trusted.append(detach_rows(warm_start, MasterProblem(case[0]), task)[1].is_trusted)
+    assert (is_trusted[0], is_trusted[-1]) == (False, True)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_outage_that_collapses_under_its_own_rows_ends_without_an_unpriced_excess(seed):
+    """The inexact gradients of the undervoltages after the outage of gen.67 point toward its collapse."""
+    network, policy = read_case("793_goc")[0], SecurityPolicy(rating_scale=1.5)
+    network = scale_loads(network, 0.9 * (1 + 0.01 * np.random.default_rng(seed).standard_normal(793)))
+    solution = solve_secured(network, policy, shortage=ShortagePolicy())[0].unpriced_solution
+    outcome = evaluate_security(network, policy, solution)
+    assert outcome.unpriced_excess < OVERLOAD_THRESHOLD and outcome.collapse_count == 1
 
 
 def test_warm_start_keeps_outages_that_have_left_their_limits(case):

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.path import Outcome
 from tdopf.solver.master.run import Run
@@ -67,6 +67,7 @@ class LargeNetworkPasses(SecurityPasses):
         self._relative_gap = 0.0  # Of the last screening.
         self._has_begun = self._has_late_screening = self._needs_complete_screening = False
         self._has_carried_damping = False
+        self._misled_outages = carried.near_outages[:0]  # They have lost their power flow although they had rows.
         self._is_held_back = False  # That term has cost more than the tolerated gap, so a further pass is due.
         self._remaining_step = 1.0  # The part of the residuals at the last recentring that the steps have left.
 
@@ -148,6 +149,9 @@ class LargeNetworkPasses(SecurityPasses):
         self._needs_complete_screening &= not is_complete
         self._needs_complete_screening |= assessment.hidden_penalty > options.large_redispatch * cost
         self._complete_count += is_complete
+        self._misled_outages = np.union1d(
+            self._misled_outages, np.intersect1d(screening.state.outage, screening.unsolved)
+        )
         return screening
 
     def _repeat_run(
@@ -224,6 +228,12 @@ class LargeNetworkPasses(SecurityPasses):
         if self._damped_solve_count <= 1 and gap > options.nonlinear_gap * abs(iterate.compute_objective()):
             self._damped_solve_count = options.damped_solve_count
             self._final_rows = self._fit_final_rows(iterate, screening)
+
+    def _choose_exact_pairs(self, iterate: CoupledIterate, pairs: Pairs) -> BoolArray:
+        """Near a collapse, an inexact gradient can point toward it. New inexact rows would then repeat that step."""
+        is_misled = np.isin(pairs.outage, self._misled_outages) & ~pairs.has_row
+        error = np.where(is_misled, pairs.excess.clip(0.0), pairs.error)
+        return super()._choose_exact_pairs(iterate, pairs._replace(error=error))
 
     def _weigh_errors(self, pairs: Pairs) -> FloatArray:
         if not self._damping_weight:
