@@ -46,11 +46,12 @@ So one solve is possible only if the whole solve comes first, and no order that 
 | A head start of a fixed part of the deadline, and then the required solve | Not built. Each slow forecast would be solved three times, and those set the p99 |
 | **The whole solve first, while evidence shows that the case is easy** | The required solve runs first in every other case, and as soon as the evidence ends |
 
-The evidence is that the last solve reached a solution in a third of this case's time, that the loads have moved by at most 5% since, that the plan is ready within a tenth of the time, and that no run fails.
+The evidence is that the last solve reached a solution in a third of this case's time, that the loads have moved by at most 5% since, that no element has tripped or returned, that the plan is ready within a tenth of the time, and that no run fails.
 [The manual](../../docs/reference/deadline.md#the-order-of-work) has the rules. The durations only choose the order, and the whole result is the same in each.
 
 The last forecast's duration alone [was no evidence](../bugs/harmless-row-costs-slow-interval.md) after a load step, hence the test of the loads. A solve that is slow but keeps halving its barrier is not stopped,
-because its cause, such as a lost site, would slow the required solve as much. N-1 corrections are [the exception](../bugs/direct-solve-after-cut-short-case.md), since that solve has none.
+because its cause, such as a lost site, would slow the required solve as much. N-1 corrections are [the exception](../bugs/direct-solve-after-cut-short-case.md), since that solve has none in a small network, or without carried rows.
+The test of the statuses came last. It gives a forecast after a trip its required solve again, about 5 s at full size.
 
 At full size and with seed 20001, the three warm forecasts from 16:50 took 9.0-10.3 s at 33dd783e, against 14.2-17.5 s before, at costs within 0.05%. The required solve had been 4.6-5.0 s of those.
 

@@ -28,6 +28,7 @@ from tests.local.test_deadline import (
     create_grids,
     describe_result,
 )
+from tests.local.test_followed_plans import STORAGE, read_feeder_grid
 from tests.support.simulated_cluster import run_in_virtual_time
 from tests.support.two_bus_grid import parse_rows, read_two_bus_grid
 from tests.support.virtual_case import FORECAST_DIGEST, solve_until_deadline, spend_time
@@ -65,6 +66,22 @@ def test_only_a_case_that_resembles_the_last_one_omits_the_required_solve(solver
     timed = solve_next_forecast(solver, scale)
     assert timed.solve_count == solve_count
     assert_is_whole_result(solver, timed, scale)
+
+
+def test_trip_and_return_each_have_the_required_solve(tmp_path):
+    grid = read_feeder_grid(tmp_path, STORAGE + "\nNew Capacitor.c bus1=a kv=12.47 kvar=50", kw=100)
+    with LocalSolver(grid, 1) as solver:
+
+        def count_solves(row):
+            forecast = parse_rows(grid, f"offset_minutes,feeder,element,scale,in_service\n5,,bus.2,1,\n{row}")
+            timed = solve_until_deadline(solver, forecast, DEADLINE_SECONDS)
+            solver.plan_state = timed.outcome.plan_state
+            return timed.solve_count
+
+        count_solves("")
+        for element in (",branch.1", ",gen.2", "f,feeder", "f,capacitor.c"):
+            row = f",{element},,false"
+            assert [count_solves(each) for each in ("", row, row, "")] == [1, 2, 1, 2], element
 
 
 def test_required_solve_comes_first_if_the_last_one_has_left_no_slack(solver):

@@ -5,10 +5,12 @@ See journal/decisions/direct-solve.md.
 """
 
 import asyncio
+import hashlib
 from collections.abc import Callable
-from math import inf
+from math import inf, isnan
 
 from tdopf.model.arrays import FloatArray
+from tdopf.model.forecast import Forecast
 from tdopf.results.case_executor import SolveStoppedError
 from tdopf.results.look_ahead.time_budget import TimeBudget
 from tdopf.solver.interface import IterationReport
@@ -29,6 +31,24 @@ def are_loads_similar(load_mw: FloatArray, previous_mw: FloatArray | None) -> bo
     if previous_mw is None or previous_mw.shape != load_mw.shape:
         return False
     return bool(abs(load_mw - previous_mw).sum() <= _LARGEST_LOAD_CHANGE * abs(previous_mw).sum())
+
+
+def compute_status_digest(forecast: Forecast) -> bytes:
+    """Cover the binding interval's buses, branches, generators, DC lines, feeders and stated switch states.
+
+    A trip or a return is the usual reason for a harder case, and need not change any load.
+    """
+    network, digest = forecast.transmission, hashlib.sha256(forecast.feeders.get_service_flags().tobytes())
+    for elements in (network.buses, network.branches, network.generators, network.dc_lines):
+        digest.update(elements.in_service.tobytes() if elements else b"")
+    switches = [
+        (index, row.element, bool(row.in_service))
+        for index, rows in forecast.feeders.limit_rows.items()
+        for row in rows
+        if not isnan(row.in_service)
+    ]
+    digest.update(repr(sorted(switches)).encode())
+    return digest.digest()
 
 
 class DirectSolveMonitor:

@@ -14,7 +14,7 @@ from tdopf.model.forecast import join_advisory_overrides
 from tdopf.model.plan import PlanFailure
 from tdopf.results.case_executor import CaseExecutor, LatePlan
 from tdopf.results.lifecycle import Case
-from tdopf.results.look_ahead.direct_solve import are_loads_similar
+from tdopf.results.look_ahead.direct_solve import are_loads_similar, compute_status_digest
 from tdopf.results.look_ahead.horizon import ExactFeeders, raise_supply_voltages, record_exact_feeders
 from tdopf.results.look_ahead.planner import AppliedPlan, Planner
 from tdopf.results.look_ahead.reduction import ReducedFeeder
@@ -29,9 +29,10 @@ class PlanState:
 
     exact_feeders: ExactFeeders | None = None
     warm_start: bytes | None = None
-    # These two only order the next case's work.
+    # These three only order the next case's work.
     first_solution_seconds: float = inf  # Of its last whole solve, if that had a solution and a deadline.
     load_mw: FloatArray | None = None  # Of each bus, and then of each feeder.
+    status_digest: bytes = b""
 
     def forget_duration(self) -> "PlanState":
         """Return the state with which the next case has no direct solve."""
@@ -49,6 +50,7 @@ class PlanJob:
     def __init__(self, executor: CaseExecutor[Any], planner: Planner, previous: PlanState) -> None:
         self._executor, self._planner, self._case = executor, planner, planner.case
         self._exact, self._previous_load_mw = previous.get_exact_feeders(self._case), previous.load_mw
+        self._previous_status_digest, self._status_digest = previous.status_digest, b""
         self._load_mw: FloatArray | None = None  # It is known once the feeders are reduced.
         self._warm_start = previous.warm_start  # From which this plan starts.
         self._reduced: Sequence[ReducedFeeder] = ()
@@ -65,6 +67,11 @@ class PlanJob:
     def is_ready(self) -> bool:
         """Any thread may read this."""
         return self._applied is not None
+
+    async def compare_statuses(self) -> bool:
+        """Return whether the same elements are in service as in the preceding case, and record them for the next."""
+        self._status_digest = await self._executor.compute(partial(compute_status_digest, self._case.forecast))
+        return self._status_digest == self._previous_status_digest
 
     async def reduce_feeders(self, unplanned: SolvedCase | None) -> None:
         """If no earlier result calibrates the feeders, this case's solution without a plan does."""
@@ -123,7 +130,7 @@ class PlanJob:
             self._executor.finish_plan_later(LatePlan(warm_start, self._finish_plan, self._task))
         else:
             self.cancel_plan()
-        return PlanState(exact, warm_start, first_solution_seconds, self._load_mw)
+        return PlanState(exact, warm_start, first_solution_seconds, self._load_mw, self._status_digest)
 
     def _compute_plan(self, pool: ScreeningPool, check_continuation: Callable[[], None]) -> AppliedPlan:
         horizon = self._planner.build_horizon(self._reduced, self._exact)

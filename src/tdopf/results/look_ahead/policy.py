@@ -185,9 +185,10 @@ class _CaseWork(Generic[Result_co]):
         if self._active_job and not budget.permits_plan():
             self._active_job, solves.plan_reason = None, f"the case was interrupted {budget.start_count} times"
         if job := self._active_job:
+            has_same_statuses = await job.compare_statuses()
             if self._previous.lacks_calibration(case):
                 await self._solve_required(is_calibration=True)
-            elif budget.permits_direct_solve(self._previous.first_solution_seconds):
+            elif has_same_statuses and budget.permits_direct_solve(self._previous.first_solution_seconds):
                 await self._prepare_direct_solve(job)
             elif budget.is_limited:
                 await self._solve_required()
