@@ -118,6 +118,19 @@ def test_security_costs_only_one_screening(tmp_path, seed):
             assert_says_what_it_lacks(timed)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first solution follows the N-1 corrections")
+def test_security_costs_a_large_network_with_carried_rows_only_one_screening(secure_ramped_grid):
+    grid, header = secure_ramped_grid, secure_ramped_grid.header
+    plain_grid = replace(grid, header=replace(header, settings=replace(header.settings, security=None)))
+    first, second = (parse_rows(grid, f"element,p_mw\nbus.2,{load_mw}") for load_mw in (145, 160))
+    with LocalSolver(plain_grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        solver.solve_forecast(first)
+        seconds = solve_until_deadline(solver, second).seconds + STEPS.screening
+    with LocalSolver(grid, 1, options=LARGE_NETWORK_OPTIONS) as solver:
+        solver.solve_forecast(first)
+        assert solve_until_deadline(solver, second, seconds).seconds <= seconds
+
+
 def test_solution_before_a_search_is_published_at_the_deadline(tmp_path):
     grid, _ = create_holding_case(tmp_path)
     with LocalSolver(grid, 1) as solver:
