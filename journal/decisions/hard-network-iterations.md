@@ -70,6 +70,16 @@ With 200 feeders from 16:45, as in the problem above:
 | `shortages --seed 20061 --min-buses 100 --max-buses 2400`: p90 of new and cold shortages | 45, 34 | 48, 40; the same count of verdicts |
 | `infeasible --seed 20051 --buses 600 --feeders 60` | `many_feeders` omits one cause | The same. `exclusive_windows` takes 55 iterations instead of 41 |
 
+The same benchmarks ran again after the other changes of speed, with each seed one higher, and with 14 grids from seed 20071 for `optimality`:
+
+| Benchmark | b46a3660 | 037e4e92 |
+|---|---|---|
+| `convergence pglib`: p50 and p99, cold; warm | 20, 72; 13, 47 | 19, 71; 13, 33 |
+| `convergence generated` | 72 of 72; at most 22 iterations | 72 of 72; at most 25 |
+| `optimality` | All at Ipopt's minimum | The same |
+| `shortages`: p90 of new and cold shortages | 51, 33 | 50, 33; the same count of verdicts |
+| `infeasible` | Every cause | Every cause, within two iterations. It exits with 1, because `many_feeders` took 2.02 times a cold solve in its one timing on a shared machine, with 38 iterations against 37 |
+
 `ablation` and `ramp_shortage` were not run.
 
 ## What did not work
@@ -101,5 +111,5 @@ The stationarity tolerance admits no earlier end. One multiple of the Laplacian 
 
 With 2,400 feeders, a warm start that has shed load also spends about 12 iterations before it restarts with its supply voltages.
 
-The cold forecast of 12:00 on `case13659_pegase` with 200 feeders had no result after 336 iterations. Its first run kept an imbalance of 2 pu of Q at one bus for over 200 iterations, with lengths near 0.1,
-before the diagnosis began. Whether that case is feasible, and what b46a3660 does with it, was not examined.
+The cold forecast of 12:00 on `case13659_pegase` with 200 feeders is called infeasible, with the same surplus of 157.2 Mvar at one bus, by b46a3660 and by 037e4e92. That takes about 650 and 680 iterations.
+The first run keeps that imbalance for over 200 iterations, with lengths near 0.1, because only a steady imbalance of P counts as a sign of infeasibility. Counting Q too was not tried.
