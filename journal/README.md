@@ -214,6 +214,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [The secure day with one deadline](measurements/one-deadline.md)
 - [A rolling upgrade from b9ffad89](measurements/upgrade-from-b9ffad89.md)
 - [Where the secure day's time goes on hard networks](measurements/time-breakdown-hard-networks.md)
+- [The secure day on five networks: 808a3c9c](measurements/secure-day-five-networks.md)
 
 ## Bugs found in b9ffad89
 
