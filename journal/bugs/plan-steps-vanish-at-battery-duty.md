@@ -15,7 +15,8 @@ The rows between the intervals had no dual regularization, unlike those of branc
 | 1e-12; 1e-11 | 25, 36, 36, 36; 23, 27, 27, 27 |
 | 1e-10; 1e-8 | 20, 21, 21, 21; 20, 20, 20, 20 |
 
-With 1e-10, seeds 2000-2499 have the same misses as before in number: 2 fail, 1 loses an interval, 18 cost more, and none drops a plan. They were not repeated with 1e-11.
+With 1e-10, seeds 2000-2499 have the same misses as before in number: 2 fail, 1 loses an interval, 18 cost more, and none drops a plan.
+With 1e-11, at 037e4e92, 2 fail, none loses an interval or drops a plan, and 18 of 281 cost more. The baseline is that of e1e47123, and was not run again. The one difference is seed 2418.
 Of six values from 0 to 1e-9, 1e-10 alone made seed 1487 lose an interval, and three others seed 2418. Both are [knife-edge cases of an open defect](plan-counts-on-refused-shedding.md),
 so 1e-11 is no better in kind. It was taken because it keeps both outcomes as they are without the regularization.
 
