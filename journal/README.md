@@ -215,6 +215,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A rolling upgrade from b9ffad89](measurements/upgrade-from-b9ffad89.md)
 - [Where the secure day's time goes on hard networks](measurements/time-breakdown-hard-networks.md)
 - [The secure day on five networks: 808a3c9c](measurements/secure-day-five-networks.md)
+- [The secure day's limits on several machines](measurements/secure-day-limits.md)
 
 ## Bugs found in b9ffad89
 
@@ -382,6 +383,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A few MW of shed load turned the look-ahead off for the whole peak](bugs/dropped-terms-drain-storage.md)
 - [A returning load ended on the lower branch of its PV curve](bugs/returning-load-on-lower-branch.md)
 - [Inexact rows led an outage to its collapse, and the passes cycled](bugs/inexact-rows-led-an-outage-to-its-collapse.md)
+- [A cold forecast's plan differs between two clusters](bugs/cold-plan-differs-between-clusters.md)
 
 ## Bugs found in 7f6e97a7
 
