@@ -11,6 +11,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 [antifloat-resonance-fails-release-check](bugs/antifloat-resonance-fails-release-check.md),
 [band-search-exceeds-budget](bugs/band-search-exceeds-budget.md),
 [clock-jump-of-a-peer-sets-stale](bugs/clock-jump-of-a-peer-sets-stale.md),
+[cold-plan-differs-between-clusters](bugs/cold-plan-differs-between-clusters.md),
 [collapsing-outage-gets-no-redispatch](bugs/collapsing-outage-gets-no-redispatch.md),
 [contributed-advisory-row-costs-interval](bugs/contributed-advisory-row-costs-interval.md),
 [cut-short-replay-differs](bugs/cut-short-replay-differs.md),
