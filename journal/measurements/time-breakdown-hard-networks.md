@@ -148,15 +148,18 @@ Phases with under 0.5 s are omitted, but count in `all`.
 |reduce|1.0|1.34|1.55|1.73|81 1 1 0 17 0|355 12 24 -3|1338; 1757|40.2|
 |all|78.3|13.95|15.57|17.30|54 1 2 0 15 28|1185 1669 393 103|71; 1077|269.7|
 
+**`case10480_goc`:** 66.9 s. **The limit is 7.6 s:** feeders 5.4, master 1.5, screening 0.5, plan 0.2. Its states are 56 2 1 0 18 23, and its long tail is 6.8 s.
+
 ## What stands in the way
 
-Each network takes about six times its limit, against the aim of two.
+The first three networks take about six times their limits, and the last nine times, against the aim of two.
 
 | Obstacle | Measurement at 808a3c9c |
 |---|---|
 | The first run of a cold `case13659_pegase` | 232 iterations. The forecast ends at its cutoff without N-1 limits, and the next two need 129 and 244 rounds to find them, which costs them their plans |
 | A cold case's N-1 limits on `case19402_goc` | 122 rounds and 4.1 complete screenings after the plan, which take 50 s |
-| The master and the feeders alternate | An iteration takes 0.14-0.23 s, of which the master's 0.035-0.09 s are serial. The workers wait for the coordinator for 28-36% of the time |
+| Screenings of `case10480_goc` without N-1 limits | 57 and 52 s of its first two forecasts. The next two take 182 and 188 rounds |
+| The master and the feeders alternate | On the first three networks, an iteration takes 0.14-0.23 s, of which the master's 0.035-0.09 s are serial. The workers wait for the coordinator for 28-36% of the time |
 | The tail of a round | The last worker ends 29-33% of a round after the median one. One feeder causes 57-66% of that |
 | A complete screening | 3.4-3.9 s on the two largest networks, with gradients and margins |
 | Fixed costs | `reduce`, the plan, the start, rounding and verification take 5.6-7.2 s, which alone exceeds the 5 s target of `case10192_epigrids` |
