@@ -385,6 +385,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [A returning load ended on the lower branch of its PV curve](bugs/returning-load-on-lower-branch.md)
 - [Inexact rows led an outage to its collapse, and the passes cycled](bugs/inexact-rows-led-an-outage-to-its-collapse.md)
 - [A cold forecast's plan differs between two clusters](bugs/cold-plan-differs-between-clusters.md)
+- [Secured solves stall at the evening peak, and forecasts miss their deadline](bugs/evening-stall-misses-deadline.md)
 
 ## Bugs found in 7f6e97a7
 
