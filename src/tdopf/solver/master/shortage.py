@@ -19,6 +19,7 @@ from tdopf.solver.master.search_budget import count_remaining_iterations
 from tdopf.solver.protocol import DevicePolicy, ShortageStatus
 from tdopf.solver.transmission.constraints.catalog import add_shortage_families
 from tdopf.solver.transmission.constraints.priced import PricedVariables
+from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 _BLOCKED_LENGTH, _BLOCKED_STEP_COUNT = 0.15, 2
@@ -50,6 +51,14 @@ class ShortageMonitor:
         was_exceeded, self._was_exceeded = self._was_exceeded, bool(largest_price > trigger_price)
         is_late = bool(iterate.problem.security) and iterate.barrier < options.rounding_barrier
         return self._was_exceeded and (was_exceeded or not is_late)
+
+
+def has_shortage_prices(iterate: CoupledIterate, warm: MasterIterate) -> bool:
+    """Return whether a bus price of ``warm`` exceeds the ``shortage_trigger_price`` of a run without N-1 rows.
+
+    Carried rows raise that trigger in ``iterate.options``, so ``ShortageMonitor`` would not lower the cost weight.
+    """
+    return bool(warm.y[:, 0].max() > iterate.problem.options.shortage_trigger_price)
 
 
 def has_surplus_prices(iterate: CoupledIterate) -> bool:
