@@ -217,6 +217,7 @@ These are open, partly fixed or kept. The [known issues](../README.md#known-issu
 - [Where the secure day's time goes on hard networks](measurements/time-breakdown-hard-networks.md)
 - [The secure day on five networks: 808a3c9c](measurements/secure-day-five-networks.md)
 - [The secure day's limits on several machines](measurements/secure-day-limits.md)
+- [The results of the speed changes, in pairs](measurements/speed-changes-quality.md)
 
 ## Bugs found in b9ffad89
 

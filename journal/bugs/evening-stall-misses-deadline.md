@@ -31,4 +31,4 @@ The step rules and the partial screenings were not tested separately.
 **Costs differ too.** With penalties, 18:15 costs 3.57 million $/h at b46a3660 and 3.63 at b5dc9286, and 18:20 costs 2.84 and, with a weight of 0.03, 4.11.
 At 18:20, b46a3660 dropped every term of the plan, and b5dc9286 [kept storage offers](dropped-terms-drain-storage.md). Their effect on later intervals was not measured.
 
-**Next.** The weight of the table's fourth row removes neither the feeder's stall nor the repeated solves. It was not run on a cluster, on another network, or over the whole evening.
+**Partial fix.** The table's fourth row is adopted, and `test_warm_start_above_the_shortage_trigger_price_has_the_shortage_weight` fails without it. It removes neither the feeder's stall nor the repeated solves. It was not run on a cluster, on another network, or over the whole evening.
